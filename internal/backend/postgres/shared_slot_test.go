@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/handoff"
+	"github.com/tablesplit/tablesplit/internal/split/stream"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
@@ -211,13 +213,18 @@ func TestSlotsOfEachShardAreMerged(t *testing.T) {
 	s.assertQuery(s.shards[0], "SELECT count(*)"+slotsOfDatabase, "2")
 	s.exec(s.shards[1], "UPDATE shipments SET note = 'only in the second slot'")
 	lsn := s.queryText(s.shards[0], "SELECT pg_current_wal_lsn()")
-	s.isPaused = func(string) bool { return true }
-	s.startStreams()
-	s.exec(s.shards[0], "SELECT "+getShardMetadata(0)+".append_anchor(numbering, true) FROM "+getShardMetadata(0)+".log_progress")
+	ctx, cancel := context.WithCancel(s.ctx)
+	var reader sync.WaitGroup
+	s.term++
+	reader.Go(func() { _ = stream.NewReader(stream.Options{Topology: s.topology, Log: 0, Term: s.term}).Run(ctx) })
+	stopReader := func() {
+		cancel()
+		reader.Wait()
+	}
+	t.Cleanup(stopReader)
 	s.waitForQuery(s.shards[0], "SELECT max(confirmed_flush_lsn) > '"+lsn+"'"+slotsOfDatabase, "true")
-	s.stopStreams()
+	stopReader()
 	s.exec(s.shards[0], "UPDATE shipments SET note = 'in both slots'")
-	s.isPaused = nil
 	s.replaceSchemaStores(true).startStreams()
 	s.assertConverged()
 	s.assertQuery(s.shards[0], "SELECT count(*)"+slotsOfDatabase, "1")

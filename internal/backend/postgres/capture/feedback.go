@@ -14,7 +14,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 )
 
-const maxAnchorCount = 4096
+// Sinks that keep up leave fewer than usualAnchorCount anchors above the retained position.
+const usualAnchorCount, maxAnchorCount = 5, 4096
 
 // anchor is a point from which decoding can start: a marker's commit, and the position before its records.
 type anchor struct {
@@ -61,7 +62,8 @@ func (f *slotFeedback) storeAnchor(ctx context.Context, retained uint64) (hasMov
 	head := f.progress.head
 	visible, err := f.progress.findVisibleLimit(ctx)
 	var retentionStart pglogrepl.LSN
-	if last := len(f.anchors) - 1; err == nil && last >= 0 && f.anchors[last].position > retained {
+	if last := len(f.anchors) - 1; err == nil && last >= 0 && f.anchors[last].position > retained &&
+		(last >= usualAnchorCount || f.anchors[0].position > retained) {
 		retentionStart, err = findRetentionStart(ctx, head, f.anchors[last].lsn)
 	}
 	count := slices.IndexFunc(f.anchors, func(candidate anchor) bool {

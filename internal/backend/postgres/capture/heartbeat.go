@@ -101,7 +101,7 @@ func (h *heartbeat) beat(ctx context.Context) error {
 
 // appendAnchor adds a marker. The slot is confirmed only at a marker, so even a quiet table gets one at intervals.
 func (h *heartbeat) appendAnchor(ctx context.Context, user *slotUser) error {
-	head, numberingID := meta.LogHead{Store: h.Store, Pool: h.Store.Pools.Sink}, h.session.progress.numberingID
+	head, numberingID := h.Slot.getHead(), h.session.progress.numberingID
 	age := time.Since(h.lastAnchorTime)
 	// The WAL of an idle server can be flushed to the middle of a record, which the tail passes only at a commit.
 	isRequired := h.backlog.getLag() > 0 ||

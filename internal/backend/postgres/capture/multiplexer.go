@@ -193,8 +193,7 @@ func (m *multiplexer) listFeeds() []*logFeed {
 }
 
 func (m *multiplexer) connect(ctx context.Context, use func(*pgx.Conn) error) error {
-	// Scans can occupy the sink's pool for seconds.
-	return m.store.Pools.Connect(ctx, m.store.Pools.Application, use)
+	return m.group.members[0].getHead().Connect(ctx, use)
 }
 
 func (m *multiplexer) newRestartError() error {

@@ -110,15 +110,18 @@ func (g *slotGroup) observeUsers(ctx context.Context, notBefore time.Time) ([]sl
 		s := g.getFirstStore()
 		ctx, cancel := context.WithTimeout(s.Lifetime, conn.LostHostTimeout)
 		defer cancel()
-		// Scans can occupy the sink's pool for seconds.
-		err = s.Pools.Connect(ctx, s.Pools.Application, func(connection *pgx.Conn) (err error) {
+		err = g.members[0].getHead().Connect(ctx, func(connection *pgx.Conn) (err error) {
 			users, err = g.listUsers(ctx, connection)
 			return err
 		})
 		if err != nil && ctx.Err() != nil && s.Lifetime.Err() == nil {
 			// Each idle connection to the lost server would cost another timeout.
-			s.Pools.Application.Reset()
-			s.Pools.Sink.Reset()
+			for _, member := range g.members {
+				pools := member.Store.Pools
+				pools.Application.Reset()
+				pools.Sink.Reset()
+				pools.Reader.Reset()
+			}
 			return nil, failure.New(failure.Unavailable, "the server of %s does not answer", s.Name)
 		}
 		return users, err

@@ -75,8 +75,7 @@ func (l *LogTailer) ReserveCursor(ctx context.Context, next change.Cursor, issue
 		terms[i], positions[i] = cursor.ReaderTerm, cursor.Position
 	}
 	var isReserved bool
-	// Scans can occupy the sink's pool for seconds.
-	err := s.Pools.Connect(ctx, s.Pools.Application, func(connection *pgx.Conn) error {
+	err := l.Slot.getHead().Connect(ctx, func(connection *pgx.Conn) error {
 		return connection.QueryRow(ctx, s.Expand("SELECT {meta}.reserve_cursor($1, $2, $3, $4)"),
 			next.ReaderTerm, next.Position, terms, positions).Scan(&isReserved)
 	})
@@ -93,7 +92,7 @@ func (l *LogTailer) ReserveCursor(ctx context.Context, next change.Cursor, issue
 // skip every change below it.
 func (l *LogTailer) requireStartInLog(ctx context.Context, after uint64) error {
 	s := l.Store
-	head := meta.LogHead{Store: s, Pool: s.Pools.Sink}
+	head := l.Slot.getHead()
 	if _, err := readNumbering(ctx, head); err != nil {
 		return err
 	}

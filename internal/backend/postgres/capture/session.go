@@ -43,8 +43,7 @@ type tailSession struct {
 // NewTailSession returns a session that passes the pages after a position to receive, each once it is reserved.
 func NewTailSession(ctx context.Context, tailer *LogTailer, bound *meta.Binding, after uint64, receive func(change.Page) error) (*tailSession, error) {
 	store := tailer.Store
-	// Scans can occupy the sink's pool for seconds.
-	head := meta.LogHead{Store: store, Pool: store.Pools.Application}
+	head := tailer.Slot.getHead()
 	current, err := readNumbering(ctx, head)
 	if err != nil {
 		return nil, err

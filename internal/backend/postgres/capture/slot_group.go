@@ -57,6 +57,15 @@ func (r *ReplicationSlot) ShareSlot(first *ReplicationSlot) {
 	r.group.members = append(r.group.members, r)
 }
 
+// getHead returns the LogHead for the frequent statements of the log's reader.
+// Scans can occupy the sink's pool for seconds.
+func (r *ReplicationSlot) getHead() meta.LogHead {
+	if len(r.group.members) > 1 {
+		return meta.LogHead{Store: r.Store, Pool: r.Store.Pools.Reader}
+	}
+	return meta.LogHead{Store: r.Store, Pool: r.Store.Pools.Application}
+}
+
 func (g *slotGroup) getFirstStore() *meta.Store { return g.members[0].Store }
 
 // expandName replaces {group_slot} in statement with an expression for the slot's name.

@@ -90,11 +90,11 @@ func (g *slotGroup) renewSlot(ctx context.Context) error {
 	if len(dormant) == 0 {
 		return nil
 	}
-	s := dormant[0].Store
+	head := g.members[len(g.members)-1].getHead() // The first one's sessions also serve the polls.
 	if m != nil && m.lifetime.Err() == nil {
 		defer m.needsConfirmation.Store(true)
 		m.resetIdleFeeds(dormant)
-		return s.Pools.Connect(ctx, s.Pools.Sink, func(connection *pgx.Conn) error {
+		return head.Connect(ctx, func(connection *pgx.Conn) error {
 			return advanceDormantLogs(ctx, connection, dormant)
 		})
 	}
@@ -108,8 +108,10 @@ func (g *slotGroup) renewSlot(ctx context.Context) error {
 		return nil
 	}
 	defer g.permit.Release(1)
-	return s.Pools.Connect(ctx, s.Pools.Sink, func(connection *pgx.Conn) error {
-		return g.withLock(ctx, s, connection, func() error { return g.replaceDormantSlot(ctx, connection, dormant) })
+	return head.Connect(ctx, func(connection *pgx.Conn) error {
+		return g.withLock(ctx, dormant[0].Store, connection, func() error {
+			return g.replaceDormantSlot(ctx, connection, dormant)
+		})
 	})
 }
 

@@ -18,6 +18,9 @@ import (
 // generationsKey has the StatementGeneration at each store's last use of the connection.
 const currentStoreKey, generationsKey = "current store", "statement generations"
 
+// serverKey has that field of a connectEvent.
+const serverKey = "server"
+
 // acquiringPoolKey has, in the context of an Acquire, the *Pool that the connection is for.
 type acquiringPoolKey struct{}
 
@@ -30,7 +33,7 @@ type Pool struct {
 	permits *semaphore.Weighted
 }
 
-func (p *ConnectionPools) newPool(set *PoolSet, isSink bool) (*Pool, error) {
+func (p *ConnectionPools) newPool(set *PoolSet, kind poolKind) (*Pool, error) {
 	config, err := ParseURL(p.options.Url)
 	if err != nil {
 		return nil, fmt.Errorf("the URL of %s: %w", p.options.StoreName, err)
@@ -43,9 +46,14 @@ func (p *ConnectionPools) newPool(set *PoolSet, isSink bool) (*Pool, error) {
 	maps.Copy(parameters, p.options.Settings)
 	maps.Copy(parameters, sessionSettings)
 	parameters["application_name"] = p.options.ApplicationName
-	maxStoreCount := 0
-	if isSink {
-		parameters["session_replication_role"], maxStoreCount = "replica", p.options.MaxSinkSharerCount
+	maxStoreCount := maxSharerCount
+	switch kind {
+	case kindSink:
+		parameters["session_replication_role"] = "replica"
+		maxStoreCount = min(maxStoreCount, cmp.Or(p.options.MaxSinkSharerCount, maxStoreCount))
+	case kindReader:
+		config.MaxConns, maxStoreCount = readerConnectionLimit-1, maxReaderSharerCount
+	case kindApplication:
 	}
 	config.ConnConfig.OnNotice, config.ConnConfig.Tracer = recordInterruptedWait, p.options.Tracer
 	p.Outages = getOutageTracker(&config.ConnConfig.Config)
@@ -57,15 +65,15 @@ func (p *ConnectionPools) newPool(set *PoolSet, isSink bool) (*Pool, error) {
 	sharedConfig.AfterConnect, sharedConfig.PrepareConn = p.Outages.initializeSession, prepareSharedConnection
 	config.PrepareConn = p.prepareConnection
 	return &Pool{
-		store: p, config: config, shared: set.join(poolKey{url: p.options.Url, isSink: isSink}, sharedConfig, maxStoreCount),
-		permits: semaphore.NewWeighted(int64(p.options.ConnectionLimit)),
+		store: p, config: config, shared: set.join(poolKey{url: p.options.Url, kind: kind}, sharedConfig, maxStoreCount),
+		permits: semaphore.NewWeighted(int64(config.MaxConns)),
 	}, nil
 }
 
 // Config returns a copy of the configuration that the store would have for a pool of its own.
 func (p *Pool) Config() *pgxpool.Config { return p.config.Copy() }
 
-// Reset replaces the sessions of all of the database's stores. One that is in use ends when it is released.
+// Reset replaces the sessions of all stores that share them. One that is in use ends when it is released.
 func (p *Pool) Reset() {
 	pool, _ := p.shared.getPool()
 	pool.Reset()
@@ -95,13 +103,38 @@ func (p *Pool) ping(ctx context.Context) error {
 // initializeSession is the AfterConnect of a sharedPool.
 func (t *OutageTracker) initializeSession(ctx context.Context, connection *pgx.Conn) error {
 	t.Hosts.recordPrimary(ctx, connection)
-	const query = "SELECT current_setting('tablesplit.writer', true); " + conditionalSettings
+	const query = `SELECT current_setting('tablesplit.writer', true), extract(epoch FROM pg_postmaster_start_time())
+		|| ' ' || (SELECT oid FROM pg_database WHERE datname = current_database()); ` + conditionalSettings
 	results, err := connection.PgConn().Exec(ctx, query).ReadAll()
-	if err == nil && string(results[0].Rows[0][0]) != "on" {
+	if err != nil {
+		return err
+	}
+	connection.PgConn().CustomData()[serverKey] = string(results[0].Rows[0][1])
+	if string(results[0].Rows[0][0]) != "on" {
 		return failure.New(failure.Halted, "the session at %s:%d lacks its startup parameters; connect to the server "+
 			"itself, not to a pooler", connection.Config().Host, connection.Config().Port)
 	}
-	return err
+	return nil
+}
+
+// connectEvent is a store's first use of a connection. server identifies the server's start, and the database.
+type connectEvent struct {
+	server string
+	time   time.Time
+}
+
+// reportConnect calls OnConnect at the store's first use of a connection. In a shared pool it leaves out most calls
+// for the same server, because each makes a store take a connection, and so the pool would grow by itself.
+func (p *Pool) reportConnect(connection *pgx.Conn) {
+	const minInterval = 10 * time.Second
+	server, _ := connection.PgConn().CustomData()[serverKey].(string)
+	last := p.store.lastConnect.Load()
+	if _, isShared := p.shared.getPool(); isShared && last != nil && last.server == server &&
+		time.Since(last.time) < minInterval {
+		return
+	}
+	p.store.lastConnect.Store(&connectEvent{server, time.Now()})
+	p.store.options.OnConnect()
 }
 
 // prepareSharedConnection is the PrepareConn of a sharedPool, which replaces a connection for which it returns false.
@@ -111,11 +144,13 @@ func prepareSharedConnection(ctx context.Context, connection *pgx.Conn) (isUsabl
 		return !isClosedByPeer(connection.PgConn().Conn()), nil
 	}
 	if _, isUsed := getGenerations(connection)[pool.store]; !isUsed {
-		pool.store.Last.Store(pool)
-		pool.store.options.OnConnect()
+		if pool != pool.store.Reader {
+			pool.store.Last.Store(pool)
+		}
+		pool.reportConnect(connection)
 	}
-	if isUsable, err := pool.store.prepareConnection(ctx, connection); !isUsable {
-		return false, err
+	if isUsable, err := pool.store.prepareConnection(ctx, connection); !isUsable || pool == pool.store.Reader {
+		return isUsable, err
 	}
 	return pool.store.adoptSession(ctx, connection)
 }

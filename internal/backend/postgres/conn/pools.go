@@ -16,11 +16,16 @@ type ConnectionPools struct {
 	closing sync.Once
 	// Application writes as an application does. The sessions of sink skip the user's triggers and foreign keys.
 	Application, Sink *Pool
+	// Reader is for the frequent and brief statements of the logs that share a slot. They qualify every name, because
+	// its sessions keep the settings of the first store.
+	Reader *Pool
 	// Last is the pool that connected last. Reads of the metadata use it, so that a process opens only one pool.
 	Last    atomic.Pointer[Pool]
 	Outages *OutageTracker
 	// StatementGeneration rises when the prepared statements may no longer fit the table.
 	StatementGeneration atomic.Uint64
+	// lastConnect is the last call of OnConnect, or nil.
+	lastConnect atomic.Pointer[connectEvent]
 }
 
 // PoolOptions configures a store's connections.
@@ -32,7 +37,7 @@ type PoolOptions struct {
 	ConnectionLimit int
 	// Set, unless nil, shares the connections with its other stores that have the same Url.
 	Set *PoolSet
-	// MaxSinkSharerCount, unless 0, limits the stores that share the sessions of Sink.
+	// MaxSinkSharerCount, unless 0, lowers maxSharerCount for Sink.
 	MaxSinkSharerCount int
 	// Settings are startup parameters besides sessionSettings. They and Tracer are the same for all stores of a Set.
 	Settings map[string]string
@@ -40,7 +45,7 @@ type PoolOptions struct {
 	// ApplicationName marks the sessions that the store uses. SessionSetup is SQL that may set their search_path.
 	ApplicationName, SessionSetup string
 	Logger                        *slog.Logger
-	// OnConnect is called at the store's first use of a connection, and OnDefinitionChange after IsDefinitionChange.
+	// OnConnect is called as reportConnect says, and OnDefinitionChange after IsDefinitionChange.
 	OnConnect, OnDefinitionChange func()
 	// RemoveCause gets each result of connect's use, outside any transaction, and returns the error to report.
 	RemoveCause func(context.Context, *pgx.Conn, error) error
@@ -50,13 +55,12 @@ type PoolOptions struct {
 func OpenPools(options PoolOptions) (p *ConnectionPools, err error) {
 	p = &ConnectionPools{options: options}
 	set := cmp.Or(options.Set, &PoolSet{})
-	if p.Application, err = p.newPool(set, false); err != nil {
+	if p.Application, err = p.newPool(set, kindApplication); err != nil {
 		return nil, err
 	}
-	if p.Sink, err = p.newPool(set, true); err != nil {
-		p.Application.shared.leave()
-		return nil, err
-	}
+	// These parse the same URL.
+	p.Sink, _ = p.newPool(set, kindSink)
+	p.Reader, _ = p.newPool(set, kindReader)
 	return p, nil
 }
 
@@ -65,6 +69,7 @@ func (p *ConnectionPools) Close() {
 	p.closing.Do(func() {
 		p.Application.shared.leave()
 		p.Sink.shared.leave()
+		p.Reader.shared.leave()
 	})
 }
 
