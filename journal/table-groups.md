@@ -86,8 +86,9 @@ table it never is.
 
 The first end-to-end run found a shipment without its carrier in a combined copy. The guess had been that one log orders
 everything, but a copy gets a cut-over shard's rows from that shard's log. Its batches now wait until the copy's cursor in
-the total log has reached the shard's. The wait ends after 2 s: after a rollback the total log waits for that very batch's
-`Release`, and a shard's rows must not depend on the source. So a copy can still show such a row while the total log is late.
+the total log has reached the shard's. That wait needs a timeout: after a rollback the total log waits for that very batch's
+`Release`, and the source may be down. The first version then simply went on, and the orphan returned on an overloaded machine.
+The copy now takes the reference rows from the shard instead.
 
 `verify` compares these tables in the task whose range has their first key. Without versions, a difference counts once the
 source has kept one value through eight reads, between which the sink had another. A repair writes a row only if the sink

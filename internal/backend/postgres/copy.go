@@ -58,18 +58,25 @@ func (c *Copy) GetState(ctx context.Context) (*change.State, error) {
 
 // Apply implements change.Sink.
 func (c *Copy) Apply(ctx context.Context, batch *change.Batch) (change.BatchResult, error) {
-	if c.referenceCopy != nil {
-		c.WaitForWriteSide(ctx, batch)
+	if err := c.catchUpReferences(ctx, batch); err != nil {
+		return change.BatchResult{}, err
 	}
 	return c.table.Apply(ctx, batch)
 }
 
 // ApplyParts implements change.AtomicSink.
 func (c *Copy) ApplyParts(ctx context.Context, part *change.Batch, readNextPart func() error) (change.BatchResult, error) {
-	if c.referenceCopy != nil {
-		c.WaitForWriteSide(ctx, part)
+	if err := c.catchUpReferences(ctx, part); err != nil {
+		return change.BatchResult{}, err
 	}
 	return c.table.ApplyParts(ctx, part, readNextPart)
+}
+
+func (c *Copy) catchUpReferences(ctx context.Context, batch *change.Batch) error {
+	if c.referenceCopy == nil {
+		return nil
+	}
+	return c.CatchUpWithWriteSide(ctx, batch)
 }
 
 // WaitState implements change.Sink.

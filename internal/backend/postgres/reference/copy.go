@@ -32,7 +32,11 @@ type Copy struct {
 
 // NewCopy returns the Copy of store.
 func NewCopy(store *meta.Store, views *snapshot.ViewReader, source *Source) *Copy {
-	return &Copy{store: store, views: views, source: source}
+	c := &Copy{store: store, views: views, source: source}
+	if store.Options.Log >= 0 {
+		source.shards[store.Options.Log].Store(c)
+	}
+	return c
 }
 
 // PrepareJoin reads the source for a Join of the total log at position. The result makes the copy equal to that read,
@@ -43,24 +47,29 @@ func (c *Copy) PrepareJoin(ctx context.Context, position uint64) (func(*meta.Tra
 	if err != nil {
 		return nil, fmt.Errorf("read the reference tables for %s: %w", c.store.Name, err)
 	}
-	return func(t *meta.Transaction) error {
-		stored, err := snapshot.ReadReferenceValues(ctx, t.Connection, t.Binding, nil)
-		if err != nil {
-			return err
+	return func(t *meta.Transaction) error { return c.replaceRows(ctx, t, expected.Values, true) }, nil
+}
+
+// replaceRows writes each row of expected that differs, and with deletesOthers, deletes the rows that expected lacks.
+func (c *Copy) replaceRows(
+	ctx context.Context, t *meta.Transaction, expected map[string][]byte, deletesOthers bool,
+) error {
+	stored, err := snapshot.ReadReferenceValues(ctx, t.Connection, t.Binding, nil)
+	if err != nil {
+		return err
+	}
+	var rows []change.Row
+	for key := range stored {
+		if deletesOthers && expected[key] == nil {
+			rows = append(rows, change.Row{Key: []byte(key), Deleted: true})
 		}
-		var rows []change.Row
-		for key := range stored {
-			if expected.Values[key] == nil {
-				rows = append(rows, change.Row{Key: []byte(key), Deleted: true})
-			}
+	}
+	for key, value := range expected {
+		if !bytes.Equal(stored[key], value) {
+			rows = append(rows, change.Row{Key: []byte(key), Value: value})
 		}
-		for key, value := range expected.Values {
-			if !bytes.Equal(stored[key], value) {
-				rows = append(rows, change.Row{Key: []byte(key), Value: value})
-			}
-		}
-		return c.writeRows(ctx, t, rows)
-	}, nil
+	}
+	return c.writeRows(ctx, t, rows)
 }
 
 // RepairReferences implements change.ReferenceSink. The state's lock keeps the stream out.
@@ -150,28 +159,6 @@ func (c *Copy) WaitUntilCurrent(ctx context.Context, position uint64) error {
 		if err := wait.SleepOrFail(ctx, min(max(time.Since(start)/3, pollInterval), maxPollInterval)); err != nil {
 			return fmt.Errorf("wait for the reference tables of %s: %w", c.store.Name, err)
 		}
-	}
-}
-
-// WaitForWriteSide precedes a combined copy's batch from a shard's log. Its rows can refer to reference rows that the
-// total log has yet to deliver, so it waits until the copy is as current as that shard's.
-//
-// It gives up after a timeout. The shard's rows must not depend on the source, and after a rollback the total log waits
-// for this batch's Release.
-func (c *Copy) WaitForWriteSide(ctx context.Context, batch *change.Batch) {
-	const timeout = 2 * time.Second
-	isPut := func(record change.Record) bool { return record.Kind == change.RecordPut || record.IsPartialUpdate() }
-	if batch.Log == change.TotalLog || !batch.IsPartial && !slices.ContainsFunc(batch.Records, isPut) {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	shard := c.source.store.Peers.GetPeer(int(batch.Log))
-	if shard == nil {
-		return
-	}
-	if position, err := readTotalCursor(ctx, shard); err == nil {
-		_ = c.WaitUntilCurrent(ctx, position) // The batch reports an error of the copy's own server.
 	}
 }
 

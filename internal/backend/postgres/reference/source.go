@@ -5,6 +5,7 @@ package reference
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,6 +26,8 @@ const (
 type Source struct {
 	store *meta.Store
 	views *snapshot.ViewReader
+	// shards has the Copy of each shard that was opened with this source.
+	shards []atomic.Pointer[Copy]
 
 	// permit guards shared, which is nil after sharedReadLifetime.
 	permit *semaphore.Weighted
@@ -40,7 +43,8 @@ type sharedRead struct {
 
 // NewSource returns the Source of the total table.
 func NewSource(store *meta.Store, views *snapshot.ViewReader) *Source {
-	return &Source{store: store, views: views, permit: semaphore.NewWeighted(1)}
+	shards := make([]atomic.Pointer[Copy], store.Options.ShardCount)
+	return &Source{store: store, views: views, shards: shards, permit: semaphore.NewWeighted(1)}
 }
 
 func (s *Source) getHead() meta.LogHead {
