@@ -102,9 +102,6 @@ attempts failed:
 - **Several tables.** Nothing in `change` or `stream` looks into a key, so a table number in front of it changes neither.
   A sink's transaction is already a sequence of steps (`storeStreamedRows`): group a step's rows by that number, and use
   each table's binding. Sinks run as replicas, so foreign keys impose no order. `KeptColumns` indexes the record's own table.
-- **One slot for many logs.** The decoder routes each change to the pager of its shard's log, and calls `commit` on those
-  that the transaction touched. The commit LSN identifies it in all of them, and each log's sinks apply their own part.
-  The slot is confirmed at the lowest anchor. A replay then rewinds every log of the database, so it should get a
-  temporary copy of the slot. That would also end [the delay of other sinks](bugs/slot-rewind-delays-other-sinks.md).
+- **One slot for many logs** is [a decision of its own](one-slot-per-database.md).
 - **Reads that wait for the total table** can compare cursors, because a cursor never lies within the sink's part of a
   transaction.
