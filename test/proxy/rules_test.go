@@ -2,8 +2,10 @@ package proxy
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"testing"
@@ -17,6 +19,11 @@ import (
 
 const rulesSchema = `CREATE FUNCTION add_note(id int8) RETURNS void LANGUAGE plpgsql
 		AS $$ BEGIN EXECUTE 'INS' || 'ERT INTO no' || 'tes VALUES ($1, 0)' USING id; END $$;
+	CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql
+		AS $$ BEGIN PERFORM pg_notify('Events', NEW.amount::text); RETURN NULL; END $$;
+	CREATE TRIGGER announce AFTER UPDATE ON events FOR EACH ROW EXECUTE FUNCTION announce();
+	CREATE TABLE labels (id int8 PRIMARY KEY, shipment_id int8 NOT NULL REFERENCES shipments);
+	INSERT INTO labels SELECT id, id FROM shipments;
 	SELECT setval('accounts_id_seq', 100), setval('shipments_id_seq', 100), setval('events_id_seq', 100)`
 
 // sqlClient runs texts in which {a} and {b} are accounts of two shards. Each also is the id of one of their shipments.
@@ -68,12 +75,29 @@ func (c sqlClient) run(steps ...string) {
 	}
 }
 
+// requireWait cancels a statement, which must not have ended by itself.
+func (c sqlClient) requireWait(sql string) {
+	result := make(chan string, 1)
+	go func() { result <- c.query(sql) }()
+	for {
+		select {
+		case code := <-result:
+			if code != "57014" {
+				c.Fatalf("%s returned %q instead of waiting", sql, code)
+			}
+			return
+		case <-time.After(time.Second):
+			_ = c.PgConn().CancelRequest(c.Context())
+		}
+	}
+}
+
 // The subtests share one cluster, and run in order.
 func TestRoutingRules(t *testing.T) {
 	t.Parallel()
 	c := createFreightServers(t)
 	runSQL(t, c.sourceURL, freightSchema+";"+rulesSchema)
-	c.startNodes(false, freightGroupFlags...)
+	c.startNodes(false, append([]string{"--colocate", "labels"}, freightGroupFlags...)...)
 	runCase := func(name string, run func(client sqlClient)) {
 		t.Run(name, func(t *testing.T) {
 			connection := must(pgx.Connect(t.Context(), c.proxyURL))
@@ -81,6 +105,28 @@ func TestRoutingRules(t *testing.T) {
 			run(sqlClient{t, connection})
 		})
 	}
+	runCase("a prepared statement outlasts the column that prepare adds", func(client sqlClient) {
+		must(client.PgConn().Prepare(client.Context(), "labels", "SELECT * FROM labels WHERE id = 1", nil))
+		for _, columnCount := range []int{2, 3} {
+			client.run("BEGIN")
+			result := client.PgConn().ExecPrepared(client.Context(), "labels", nil, nil, nil).Read()
+			if result.Err != nil || len(result.FieldDescriptions) != columnCount {
+				client.Fatalf("the result is %+v, expected %d columns", result, columnCount)
+			}
+			client.run("COMMIT => COMMIT")
+			c.runCommand("prepare")
+		}
+	})
+	runCase("queries reports a child that gets a parent of another key", func(client sqlClient) {
+		c.runCommand("queries")
+		// The proxy reads the catalog again at a function's first call.
+		client.run("SELECT ascii('a')", "BEGIN", "UPDATE labels SET shipment_id = {b} WHERE id = {a}", "ROLLBACK")
+		if _, err := c.tryCommand("queries"); err == nil || !strings.Contains(err.Error(), "changes a shard key") {
+			client.Fatalf("queries returned %v", err)
+		}
+	})
+	listener := sqlClient{t, c.connect(c.proxyURL)}
+	listener.run(`LISTEN "Events"`)
 	beforeStart := sqlClient{t, c.connect(c.proxyURL)}
 	beforeStart.run("BEGIN", "SELECT count(*) FROM notes")
 	c.runCommand("start")
@@ -106,6 +152,7 @@ func TestRoutingRules(t *testing.T) {
 		for _, refused := range []string{
 			"UPDATE shipments SET weight = 5 WHERE id = {b}", "INSERT INTO notes VALUES (2, 0)", "SELECT count(*) FROM shipments",
 			"UPDATE shipments SET account_id = {b} WHERE id = {a}", "UPDATE carriers SET rate = 5", "SELECT add_note(2)",
+			"UPDATE labels SET shipment_id = {b} WHERE id = {a}",
 			"PREPARE TRANSACTION 'name'",
 		} {
 			client.run("BEGIN", "UPDATE shipments SET weight = 5 WHERE id = {a}", refused+" => TS005", "COMMIT",
@@ -151,6 +198,27 @@ func TestRoutingRules(t *testing.T) {
 		other.run("SELECT pg_try_advisory_xact_lock(5) => t")
 		if notification := must(client.WaitForNotification(client.Context())); notification.Payload != "sent" {
 			client.Fatalf("the notification is %+v", notification)
+		}
+	})
+	runCase("a trigger's notification on a shard reaches the listeners", func(client sqlClient) {
+		client.run(`LISTEN "Events"`, "UPDATE events SET amount = 7 WHERE id = {a}", `UNLISTEN "Events"`)
+		client.run("UPDATE events SET amount = 8 WHERE id = {a}")
+		ctx, cancel := context.WithTimeout(client.Context(), time.Minute)
+		defer cancel()
+		for _, expected := range []string{"7", "8"} {
+			if notification, err := listener.WaitForNotification(ctx); err != nil || notification.Payload != expected {
+				client.Fatalf("the notification is %+v, expected the payload %s: %v", notification, expected, err)
+			}
+		}
+	})
+	runCase("a binary parameter has the type that the server infers", func(client sqlClient) {
+		for account := range accountCount {
+			value := binary.BigEndian.AppendUint64(nil, math.Float64bits(float64(account)))
+			const query = "SELECT count(*) FROM shipments WHERE weight::float8 <= $1 AND account_id = $1"
+			result := client.PgConn().ExecParams(client.Context(), query, [][]byte{value}, nil, []int16{1}, nil).Read()
+			if result.Err != nil || string(result.Rows[0][0]) != "4" {
+				client.Fatalf("account %d has %s shipments, expected 4: %v", account, result.Rows, result.Err)
+			}
 		}
 	})
 	runCase("SQL's PREPARE", func(client sqlClient) {
@@ -200,19 +268,26 @@ func TestRoutingRules(t *testing.T) {
 	runCase("a read across shards waits, and can be canceled", func(client sqlClient) {
 		c.runCommand("pause", "total")
 		client.run("UPDATE shipments SET weight = 2 WHERE id = {b} => UPDATE 1")
-		result := make(chan string, 1)
-		go func() { result <- client.query("SELECT sum(weight) FROM shipments") }()
-		for isDone := false; !isDone; {
-			select {
-			case code := <-result:
-				if isDone = true; code != "57014" {
-					client.Fatalf("the read returned %q while the total table was paused", code)
-				}
-			case <-time.After(300 * time.Millisecond):
-				_ = client.PgConn().CancelRequest(client.Context())
-			}
-		}
+		client.requireWait("SELECT sum(weight) FROM shipments")
 		c.runCommand("resume", "total")
 		client.run("SELECT sum(weight) FROM shipments => 2")
+	})
+	runCase("a shard in an older epoch is not used", func(client sqlClient) {
+		// As after a restore, the shard's connections end, and it is the write side of an earlier epoch.
+		restored := c.shards.GetURL("shards_1")
+		update := "UPDATE " + pgroute.GetMetadataSchema("shard_1", "shipments") + ".ownership SET epoch = epoch "
+		runSQL(client.T, restored, update+"- 2")
+		runSQL(client.T, restored, "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'application'")
+		client.requireWait("SELECT count(*) FROM shipments WHERE account_id = {a}")
+		client.requireWait("UPDATE shipments SET weight = 1 WHERE account_id = {a}")
+		runSQL(client.T, restored, update+"+ 2")
+		client.run("SELECT count(*), sum(weight) FROM shipments WHERE account_id = {a} => 4 0")
+	})
+	runCase("a proxy that has missed the rollback and the abort", func(client sqlClient) {
+		client.run("UPDATE shipments SET weight = 3 WHERE id = {a} => UPDATE 1")
+		c.runHandoff("rollback")
+		c.runCommand("abort")
+		client.run("UPDATE shipments SET weight = weight + 1 WHERE id = {a} RETURNING weight => 4",
+			"UPDATE shipments SET weight = 0 => UPDATE 48")
 	})
 }

@@ -101,6 +101,9 @@ func (s *session) releaseIfIdle() {
 	s.isSourceStale = false
 	clear(s.statements.portals)
 	s.statements.namedChange, s.statements.unnamedChange = pendingChange{}, pendingChange{}
+	if server == nil || !s.needsProbe() {
+		s.deliverNotifications()
+	}
 	switch {
 	case s.proxy.isDraining.Load():
 		s.fail(errDraining)

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	serializationFailure = "40001"
+	serializationFailure, undefinedTable = "40001", "42P01"
 	// maxHeldReplyLength limits the replies of an open attempt. Only notices can reach it.
 	maxHeldReplyLength = 1 << 20
 	checkSavepoint     = reservedPrefix + "check"
@@ -31,7 +31,7 @@ var (
 
 // sideCheckCodes are the errors of a side check after which the statement is held: those of the fence, of an epoch that
 // is too low, of a lock_timeout, and of metadata that an abort has dropped.
-var sideCheckCodes = append([]string{"22012", "55P03", "3F000", "42P01", "42883", serializationFailure}, fenceCodes...)
+var sideCheckCodes = append([]string{"22012", "55P03", "3F000", undefinedTable, "42883", serializationFailure}, fenceCodes...)
 
 type attemptState uint8
 
@@ -50,6 +50,8 @@ type attempt struct {
 	state attemptState
 	// needsRow and mayMeetFence are as in destination.
 	needsRow, mayMeetFence bool
+	// mayMeetAbort means that the statement is the first to find out if an abort has dropped its shard.
+	mayMeetAbort bool
 	// hasSavepoint means that a failed side check leaves the rest of the transaction intact.
 	hasSavepoint bool
 	// failure is nil for a miss.
@@ -79,7 +81,7 @@ func (a *attempt) catchError(from origin, frame pgwire.Frame) bool {
 	}
 	code := string(pgwire.FindErrorField(frame.GetBody(), 'C'))
 	a.isTransient = from == forSideCheck && slices.Contains(sideCheckCodes, code) ||
-		!isOwn && a.mayMeetFence && slices.Contains(fenceCodes, code)
+		!isOwn && (a.mayMeetFence && slices.Contains(fenceCodes, code) || a.mayMeetAbort && code == undefinedTable)
 	if !isOwn && !a.isTransient {
 		return false
 	}
@@ -144,7 +146,10 @@ func (s *session) beginAttempt(chosen destination) (hasRequests bool, err error)
 	requestCount := server.requests.getLength()
 	s.sendLog()
 	for _, shard := range chosen.shards {
-		if !slices.Contains(server.part.checked, sideCheck{chosen.side, shard}) {
+		switch {
+		case chosen.isCheckedByTrigger && server.confirmedEpochs[shard] == s.routing.ownership.Epochs[shard]:
+			a.mayMeetFence, a.mayMeetAbort = true, true
+		case !slices.Contains(server.part.checked, sideCheck{chosen.side, shard}):
 			s.sendSideCheck(shard)
 		}
 	}
@@ -152,6 +157,15 @@ func (s *session) beginAttempt(chosen destination) (hasRequests bool, err error)
 		server.sendQuery(forRouting, "RELEASE "+checkSavepoint)
 	}
 	return server.requests.getLength() > requestCount, s.failure
+}
+
+// isCheckedByTrigger reports whether a statement is a transaction of its own that writes on a shard. The fence's statement
+// trigger then makes the side check, which the server would otherwise run twice.
+func (s *session) isCheckedByTrigger(found *subject, chosen destination) bool {
+	u, plan := found.unit, found.plan
+	return plan.Has(route.WritesShard) && !plan.Has(route.GeneratesKey) && !chosen.side.isSource() &&
+		(u.isQuery() || u.needsSync && u.has(executeStep)) && !u.isPartial &&
+		!s.routing.transaction.isOpen() && !s.hasAnyState() && !s.hasSnapshotIsolation()
 }
 
 // sendSideCheck makes the server skip what follows unless its side is the shard's write side.
@@ -278,13 +292,14 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 	if !s.routing.ownership.IsConfirmed && chosen.side.isSource() && len(chosen.shards) > 0 {
 		return errRetry
 	}
+	chosen.isCheckedByTrigger = s.isCheckedByTrigger(found, chosen)
 	isAttempt, err := s.beginAttempt(chosen)
 	if err != nil {
 		return err
 	}
 	server, transaction := s.server, &s.routing.transaction
 	isAttempt = s.prepareExecuted(found) || isAttempt
-	isAttempt = s.discardForeignSequenceValues(found) || isAttempt || chosen.needsRow || chosen.mayMeetFence
+	isAttempt = s.discardForeignSequenceValues(found) || isAttempt || chosen.needsRow || s.routing.attempt.mayMeetFence
 	isAttempt = isAttempt && !u.isPartial
 	if isAttempt {
 		s.routing.attempt.state = attemptOpen

@@ -90,7 +90,7 @@ func (s *session) runEnd(found *subject) error {
 	}
 	if plan.Control == route.TwoPhase && !transaction.isFailed {
 		if transaction.bound != nil && !transaction.bound.isSource() || s.hasOtherParts() {
-			return s.refuseCommit(found.unit, errTwoPhase)
+			return s.refuseCommit(found.unit, route.ErrTwoPhase)
 		}
 		target = s.proxy.sourceSide
 	}
@@ -114,10 +114,6 @@ func (s *session) runEnd(found *subject) error {
 		s.server.part = part{transactionID: next.id, logCount: len(next.log)}
 	}
 	return nil
-}
-
-var errTwoPhase = &route.Refusal{
-	Reason: "a transaction that uses a shard cannot be prepared for two-phase commit", Fix: "Use COMMIT.",
 }
 
 // refuseCommit ends the transaction with an error, as a COMMIT that fails does.

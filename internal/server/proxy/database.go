@@ -36,8 +36,9 @@ type database struct {
 	pool    *pool.Pool[*serverConnection]
 	metrics *counters
 	// index is in Proxy.databases, and 0 for the source. The other fields of this block are for a shards' database.
-	index   int
-	catalog *source.ShardDatabase
+	index    int
+	catalog  *source.ShardDatabase
+	listener *source.Listener
 	// siblingCount is the number of the shards' databases at address, which share that server's connections.
 	address      string
 	siblingCount int

@@ -9,11 +9,6 @@ import (
 
 const changesShard = route.WritesShard | route.LocksShard
 
-var errSnapshotOnOtherSide = &route.Refusal{
-	Reason: "above READ COMMITTED the transaction stays on the side of its first statement, which lacks these rows",
-	Fix:    "Use READ COMMITTED, or one transaction for each shard key.",
-}
-
 // destination is where and how a statement runs.
 type destination struct {
 	side *side
@@ -27,6 +22,8 @@ type destination struct {
 	needsRow bool
 	// mayMeetFence means that no side check protects the statement from a handoff.
 	mayMeetFence bool
+	// isCheckedByTrigger means that the statement needs no side check of its own.
+	isCheckedByTrigger bool
 }
 
 // decider chooses destinations by R25's table. It does no I/O.
@@ -83,7 +80,7 @@ func (d decider) chooseSource(plan *route.Plan) (destination, error) {
 	case plan.Has(route.ReadsReference) && !plan.Has(route.NeedsSource):
 		return destination{side: d.bound, shards: []int{d.bound.shard}}, nil
 	case d.hasSnapshot && !plan.Has(route.UsesAdvisoryLock|route.Notifies|route.UsesSequence):
-		return destination{}, errSnapshotOnOtherSide
+		return destination{}, route.ErrSnapshotOnOtherSide
 	default:
 		return destination{side: d.source, mayWrite: true}, nil
 	}
@@ -95,7 +92,7 @@ func (d decider) chooseTotal(plan *route.Plan) (destination, error) {
 	case d.isBoundToShard() && plan.Has(route.WritesSource):
 		return destination{}, route.ErrTwoSides
 	case d.isBoundToShard() && d.hasSnapshot:
-		return destination{}, errSnapshotOnOtherSide
+		return destination{}, route.ErrSnapshotOnOtherSide
 	case d.isBoundToShard():
 		return destination{}, route.ErrReadAfterWrite
 	}
@@ -120,7 +117,7 @@ func (d decider) chooseShards(plan *route.Plan, shards []int) (destination, erro
 	case !changes && needsTotal:
 		return d.chooseTotal(plan)
 	case d.hasSnapshot && d.bound != nil && d.bound != writeSide:
-		return destination{}, errSnapshotOnOtherSide
+		return destination{}, route.ErrSnapshotOnOtherSide
 	}
 	return destination{
 		side: writeSide, shards: shards, binds: changes || d.hasSnapshot,

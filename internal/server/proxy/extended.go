@@ -3,10 +3,12 @@ package proxy
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 )
 
@@ -76,7 +78,7 @@ func (s *session) handleParse(frame pgwire.Frame) error {
 	}
 	s.statements.add(created)
 	s.state.unshareIfSettingsChanged(created)
-	server.prepare(created, fromClient, s.state.getSettingsHash(statement))
+	server.prepare(created, fromClient, s.state.getSettingsHash(statement)).catalog = s.proxy.source.Catalog.GetRouting()
 	return nil
 }
 
@@ -97,10 +99,12 @@ func (s *session) handleBind(frame pgwire.Frame) error {
 	if !s.routing.isActive {
 		bound := subject{arguments: fields.Rest}
 		s.findPreparedStatement(&bound, name)
-		s.recordPooledTraffic(&bound)
+		if err := s.announcePooledStatement(&bound); err != nil {
+			return err
+		}
 	}
 	s.statements.recordPortal(portal, statement)
-	prepared, isUsable, err := s.resolveStatement(name)
+	prepared, isUsable, err := s.resolveStatement(name, !frame.IsPartial && s.acceptsAnyColumns(fields.Rest))
 	if !isUsable {
 		return err
 	}
@@ -156,7 +160,7 @@ func (s *session) handleDescribeOrClose(frame pgwire.Frame) error {
 	if _, err := s.acquireServer(); err != nil || s.isSkipping() {
 		return err
 	}
-	prepared, isUsable, err := s.resolveStatement(name)
+	prepared, isUsable, err := s.resolveStatement(name, false)
 	if !isUsable {
 		return err
 	}
@@ -191,7 +195,7 @@ func (s *session) closeStatement(frame pgwire.Frame, name []byte) error {
 
 // resolveStatement makes a statement usable on the session's server connection, and returns its entry there. That is nil
 // if the client's name applies. If the statement is not usable, the batch has failed.
-func (s *session) resolveStatement(name []byte) (_ *serverStatement, isUsable bool, err error) {
+func (s *session) resolveStatement(name []byte, acceptsAnyColumns bool) (_ *serverStatement, isUsable bool, err error) {
 	server := s.server
 	if unnamed := &s.statements.unnamed; len(name) == 0 && unnamed.text != nil && !server.hasUnnamedStatement {
 		server.appendParse("", unnamed.text.Text, unnamed.parameterTypes.Value())
@@ -203,7 +207,12 @@ func (s *session) resolveStatement(name []byte) (_ *serverStatement, isUsable bo
 		return nil, true, nil
 	}
 	s.state.unshareIfSettingsChanged(statement)
-	if prepared := server.statements.find(statement, server.getRenamedSchema()); prepared != nil {
+	// The columns of a `*` grow when `prepare` or a migration adds one to a table of the group. The server's error would
+	// fail the transaction, so a client that can take the new columns gets them, from a statement that is prepared again.
+	mayGrow := acceptsAnyColumns && statement.query != nil && len(statement.query.Statements[0].Tables) > 0 &&
+		strings.Contains(statement.key.text, "*")
+	if prepared := server.statements.find(statement, server.getRenamedSchema()); prepared != nil &&
+		(!mayGrow || prepared.catalog == s.proxy.source.Catalog.GetRouting() && !awaitsShardKey(statement.query)) {
 		return prepared, true, nil
 	}
 	if !statement.shape.isKnown {
@@ -212,16 +221,43 @@ func (s *session) resolveStatement(name []byte) (_ *serverStatement, isUsable bo
 			return nil, false, err
 		}
 	}
+	catalog := s.proxy.source.Catalog.GetRouting()
 	// DDL may have changed the result since the client's Parse. The statement must then not run, so this waits.
 	prepared, err := s.prepareAgain(statement)
 	if err != nil || s.isSkipping() {
 		return nil, false, err
+	}
+	if prepared.catalog = catalog; mayGrow {
+		statement.shape.columnsHash = prepared.shape.columnsHash
 	}
 	if prepared.shape != statement.shape {
 		return nil, false, s.refuse(pgwire.Bind, errResultTypeChanged)
 	}
 	prepared.verifiedFor = statement
 	return prepared, true, nil
+}
+
+// acceptsAnyColumns reports whether a Bind has one format for all columns, and is followed by a Describe, as in libpq.
+func (s *session) acceptsAnyColumns(arguments []byte) bool {
+	if len(s.proxy.shardSides) == 0 {
+		return false
+	}
+	fields := pgwire.Fields{Rest: arguments}
+	fields.ReadBytes(2 * fields.ReadCount())
+	for range fields.ReadCount() {
+		fields.ReadValue()
+	}
+	if s.routing.isActive {
+		return fields.ReadCount() <= 1 && s.routing.unit.has(describePortalStep)
+	}
+	return fields.ReadCount() <= 1 && s.reader.IsNext(pgwire.Describe)
+}
+
+// awaitsShardKey reports whether `prepare` can add a column to one of a statement's tables at any moment.
+func awaitsShardKey(query *route.Query) bool {
+	return slices.ContainsFunc(query.Statements[0].Tables, func(table *route.Table) bool {
+		return table.ShardKey != "" && table.GetColumn(table.ShardKey) == nil
+	})
 }
 
 // prepareAliases prepares the statements that SQL's EXECUTE or DEALLOCATE names, under the client's own names.

@@ -14,7 +14,7 @@ func (s *session) processMessages() (isClientWaiting bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// A fast client would otherwise keep its server connection from the sessions that wait for one.
-	for s.isReplying && s.server.isIdle() {
+	for s.isReplying && s.server.isIdle() || s.routing.listener.isWriting {
 		s.changed.Wait()
 	}
 	s.isProcessing, s.hasCheckedOwnership = true, false
@@ -166,7 +166,9 @@ func (s *session) handleQuery(frame pgwire.Frame) error {
 	if !isAdmitted {
 		return err
 	}
-	s.recordPooledTraffic(&subject{text: statement})
+	if err := s.announcePooledStatement(&subject{text: statement}); err != nil {
+		return err
+	}
 	if err := s.closeBatch(); err != nil || s.isSkipping() {
 		return err
 	}

@@ -13,7 +13,7 @@ const bufferCheckQuery = "SELECT WHERE pg_catalog.set_config('temp_buffers', '10
 	"pg_catalog.set_config('temp_buffers', '101', true)"
 
 // probeQuery returns a row for each setting to replay, in order, and a row with a NULL if the session has other state.
-// The last column marks an empty custom setting that no loaded extension defines.
+// Such a row names a channel after a space. The last column marks an empty custom setting that no loaded extension defines.
 // $1 is the custom settings' names, $2 the startup's application_name and $3 the user.
 //
 // Replaying a setting that needs a privilege could fail, as could temp_buffers, and idle_session_timeout needs a
@@ -34,8 +34,8 @@ SELECT pg_catalog.convert_to(name, 'UTF8'), pg_catalog.convert_to(value, 'UTF8')
 	UNION ALL SELECT 3, 'session_authorization', session_user::text
 		WHERE session_user <> pg_catalog.convert_from($3, 'UTF8')
 	UNION ALL SELECT 4, 'role', pg_catalog.current_setting('role')
-	UNION ALL SELECT 5, NULL, NULL WHERE EXISTS (SELECT FROM pg_catalog.pg_listening_channels())
-		OR EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
+	UNION ALL SELECT 5, ' ' || channel, NULL FROM pg_catalog.pg_listening_channels() channel
+	UNION ALL SELECT 6, '', NULL WHERE EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
 		OR EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE from_sql)
 		OR EXISTS (SELECT FROM pg_catalog.pg_depend WHERE refobjid = pg_catalog.pg_my_temp_schema()
 			AND refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass)
@@ -43,10 +43,10 @@ SELECT pg_catalog.convert_to(name, 'UTF8'), pg_catalog.convert_to(value, 'UTF8')
 ) state(step, name, value) ORDER BY step`
 
 type probeResult struct {
-	isRunning           bool
-	settings            []pgwire.Parameter
-	placeholders        []string
-	needsPin, hasFailed bool
+	isRunning              bool
+	settings               []pgwire.Parameter
+	placeholders, channels []string
+	needsPin, hasFailed    bool
 }
 
 // sendProbe asks an idle server connection for the session's state. The client does not wait for the answer.
@@ -84,6 +84,9 @@ func (s *sessionState) recordProbeRow(frame pgwire.Frame) {
 	switch {
 	case value == nil:
 		s.probe.needsPin = true
+		if channel, isChannel := strings.CutPrefix(string(name), " "); isChannel {
+			s.probe.channels = append(s.probe.channels, channel)
+		}
 	case string(isPlaceholder) == "\x01":
 		s.probe.placeholders = append(s.probe.placeholders, string(name))
 	default:
@@ -99,6 +102,9 @@ func (s *session) finishProbe() {
 		s.server.isPinned, state.retriesProbe, s.server.hasProbeStatement = true, true, false
 	} else {
 		state.routingSettings = s.identity.routingSettings.override(state.probe.settings)
+	}
+	if !state.probe.hasFailed && s.server.database.isSource() {
+		s.confirmChannels(state.probe.channels)
 	}
 	state.probe = probeResult{}
 }

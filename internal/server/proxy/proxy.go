@@ -88,8 +88,9 @@ type Proxy struct {
 	hints      *hintCache
 	waits      streamWaits
 	// heldCount is the number of sessions that wait for a handoff.
-	heldCount atomic.Int64
-	verifiers verifierComparison
+	heldCount     atomic.Int64
+	subscriptions subscriptions
+	verifiers     verifierComparison
 
 	authenticator   *authenticator
 	statements      *sqltext.Cache
@@ -131,6 +132,7 @@ func New(options Options) (*Proxy, error) {
 	}
 	p.planner, p.hints = route.NewPlanner(planCacheBytes), newHintCache()
 	p.Traffic = traffic.NewRecorder(traffic.Options{ShardCount: len(options.Shards), FindKeys: p.source.FindKeys})
+	p.subscriptions.sessions = map[string]map[*session]bool{}
 	p.initializeWaits()
 	if err := p.openSides(); err != nil {
 		p.closeDatabases()

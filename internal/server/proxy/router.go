@@ -43,6 +43,10 @@ type routingState struct {
 	// completedCount counts the statements of a Query that have succeeded.
 	completedCount int
 
+	listener listenerState
+	// describedTypes has the results of describeParameters under describedCatalog, by a hash of the Parse.
+	describedTypes   map[uint64]string
+	describedCatalog *route.Catalog
 	// tracker is nil until the first statement.
 	tracker *traffic.Tracker
 
@@ -228,16 +232,17 @@ func (s *session) continuesOnServer(subject *subject) bool {
 		return false
 	}
 	plan := subject.plan
-	if plan.Kind != route.Keyed || plan.Has(route.GeneratesKey|route.DeclaresCursor) || s.resolveKeys(subject) != nil {
+	if plan.Kind != route.Keyed || plan.Has(route.GeneratesKey|route.DeclaresCursor|route.AssignsKey) ||
+		subject.unit.isPartial || s.resolveTarget(subject) != nil {
 		return false
 	}
 	if _, hasLease := s.proxy.source.Ownership.GetLast(); hasLease {
 		return true
 	}
 	isChecked := func(shard int) bool { return slices.Contains(server.part.checked, sideCheck{server.side, shard}) }
-	shards := s.routing.shards
-	return isChecked(allShards) || len(shards) > 0 && !slices.ContainsFunc(shards, func(shard int) bool {
-		return !isChecked(shard)
+	keys := s.routing.target.Keys
+	return isChecked(allShards) || len(keys) > 0 && !slices.ContainsFunc(keys, func(key string) bool {
+		return !isChecked(s.proxy.computeShard(key))
 	})
 }
 
@@ -374,7 +379,7 @@ func (s *session) chooseDestination(subject *subject) (destination, error) {
 		return d.chooseTotal(plan)
 	}
 	if err := s.resolveKeys(subject); err != nil {
-		if plan.Has(changesShard) {
+		if _, isRefusal := errors.AsType[*route.Refusal](err); !isRefusal || plan.Has(changesShard) {
 			return destination{}, err
 		}
 		return d.chooseTotal(plan)

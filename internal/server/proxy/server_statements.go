@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 )
 
 // serverStatement is prepared on a server connection, and serves each client statement with its key and shape.
@@ -16,6 +17,8 @@ type serverStatement struct {
 	// verifiedFor may use it in any case: it was prepared for that one.
 	verifiedFor *clientStatement
 	lastUse     uint64
+	// catalog is the planner's at the time of the Parse.
+	catalog *route.Catalog
 	// arrayColumns has the result columns whose type is in Description.ArrayTypes.
 	arrayColumns []int
 }

@@ -95,7 +95,7 @@ func (s *session) run() {
 	s.state.sequences = sequenceState{}
 	s.releaseIfIdle()
 	s.fail(err)
-	for s.isReplying {
+	for s.isReplying || s.routing.listener.isWriting {
 		s.changed.Wait()
 	}
 	s.abandonServer()
@@ -104,6 +104,7 @@ func (s *session) run() {
 		s.abandonServer()
 	}
 	s.clearUnit()
+	s.proxy.updateSubscriptions(s, s.routing.listener.requested, false)
 	for index, slotID := range s.lastSlotIDs {
 		if slotID != 0 {
 			s.proxy.databases[index].pool.EndReservation(slotID)

@@ -99,6 +99,7 @@ func (p *Proxy) openSides() error {
 			if err != nil {
 				return err
 			}
+			d.listener = d.catalog.NewListener(p.relayNotification)
 			opened[location.Database], p.databases = d, append(p.databases, d)
 		}
 		p.shardSides = append(p.shardSides, newSide(shard, d, location.Schema, options))

@@ -3,6 +3,8 @@ package proxy
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
+	"hash/maphash"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -44,6 +46,8 @@ type subject struct {
 	arguments      []byte
 	portal         []byte
 	hasNamedPortal bool
+	// hasUntypedValue means that a parameter in binary format has no type yet.
+	hasUntypedValue bool
 }
 
 func (s *subject) readsSequenceValue() bool {
@@ -148,7 +152,9 @@ func (s *session) planSubject(found *subject) error {
 	}
 	s.planText(found)
 	if u := found.unit; u == &s.routing.unit && (u.isQuery() || u.has(bindStep)) {
-		s.recordTraffic(found)
+		if err := s.announceStatement(found); err != nil {
+			return err
+		}
 	}
 	switch u := found.unit; {
 	case !u.isQuery() && (len(found.query.Statements) > 1 || !u.has(bindStep)):
@@ -183,7 +189,21 @@ func (s *session) planText(found *subject) {
 	found.plan = found.statement.Plan
 }
 
-// recordTraffic adds a planned Query or Bind to the report of `tablesplit queries`.
+// announceStatement precedes a planned Query or Bind.
+func (s *session) announceStatement(found *subject) error {
+	s.recordTraffic(found)
+	for _, statement := range found.query.Statements {
+		if !statement.Has(route.Listens) {
+			continue
+		}
+		if err := s.subscribe(statement.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recordTraffic adds a statement to the report of `tablesplit queries`.
 func (s *session) recordTraffic(found *subject) {
 	routing := &s.routing
 	if routing.tracker == nil {
@@ -200,12 +220,13 @@ func (s *session) recordTraffic(found *subject) {
 	clear(routing.parameters)
 }
 
-// recordPooledTraffic is recordTraffic while the session does not route.
-func (s *session) recordPooledTraffic(found *subject) {
-	if !s.routing.isActive && len(s.proxy.shardSides) > 0 && found.text != nil {
-		s.planText(found)
-		s.recordTraffic(found)
+// announcePooledStatement is announceStatement while the session does not route.
+func (s *session) announcePooledStatement(found *subject) error {
+	if s.routing.isActive || len(s.proxy.shardSides) == 0 || found.text == nil {
+		return nil
 	}
+	s.planText(found)
+	return s.announceStatement(found)
 }
 
 // resolveKeys fills routingState.target, and routingState.shards with the shards of its keys.
@@ -214,12 +235,13 @@ func (s *session) resolveKeys(found *subject) error {
 	if found.unit.isPartial {
 		return errBindTooLong
 	}
-	routing.parameters = appendParameters(routing.parameters[:0], found.parameterTypes, found.arguments)
-	if found.execution != nil {
-		routing.parameters = append(routing.parameters[:0], found.execution.arguments...)
+	err := s.resolveTarget(found)
+	if errors.Is(err, route.ErrUnknownValue) && found.hasUntypedValue {
+		if found.parameterTypes, err = s.describeParameters(found); err != nil {
+			return err
+		}
+		err = s.resolveTarget(found)
 	}
-	err := found.statement.Resolve(routing.parameters, &routing.target)
-	clear(routing.parameters)
 	if err != nil {
 		return err
 	}
@@ -228,6 +250,51 @@ func (s *session) resolveKeys(found *subject) error {
 		routing.shards = addShard(routing.shards, s.proxy.computeShard(key))
 	}
 	return nil
+}
+
+func (s *session) resolveTarget(found *subject) error {
+	routing := &s.routing
+	if found.execution != nil {
+		return found.statement.Resolve(found.execution.arguments, &routing.target)
+	}
+	routing.parameters, found.hasUntypedValue = appendParameters(routing.parameters[:0], found.parameterTypes, found.arguments), false
+	defer clear(routing.parameters)
+	for index, parameter := range routing.parameters {
+		// The server takes its type from its first use, which need not be beside the column that the planner reads it for.
+		if parameter.IsBinary && parameter.TypeOID == 0 {
+			routing.parameters[index].TypeOID, found.hasUntypedValue = route.UnsupportedOID, true
+		}
+	}
+	return found.statement.Resolve(routing.parameters, &routing.target)
+}
+
+// describeParameters returns the types that the source gives a statement's parameters, encoded as in a Parse.
+func (s *session) describeParameters(found *subject) (string, error) {
+	const maxDescribedCount = 100
+	routing, key := &s.routing, statementKey{text: found.text.Text, parameterTypes: found.parameterTypes, privateID: 2}
+	catalog := s.proxy.source.Catalog.GetRouting()
+	if routing.describedCatalog != catalog || len(routing.describedTypes) >= maxDescribedCount {
+		routing.describedCatalog, routing.describedTypes = catalog, map[uint64]string{}
+	}
+	hash := maphash.Comparable(hashSeed, key)
+	if types, isKnown := routing.describedTypes[hash]; isKnown {
+		return types, nil
+	}
+	if _, err := s.beginAttempt(destination{side: s.proxy.sourceSide}); err != nil {
+		return "", err
+	}
+	server := s.server
+	routing.attempt.state, server.part.hasRun = attemptOpen, true
+	entry := server.addStatement(key, forRouting)
+	server.output = pgwire.AppendParse(server.output, entry.name, key.text, key.parameterTypes)
+	server.expect(request{messageType: pgwire.Parse, origin: forRouting, prepared: entry})
+	server.output = pgwire.AppendStatementMessage(server.output, pgwire.Describe, entry.name)
+	server.expect(request{messageType: pgwire.Describe, origin: forRouting, prepared: entry})
+	if err := s.finishAttempt(); err != nil {
+		return "", err
+	}
+	routing.describedTypes[hash] = entry.shape.parameterTypes
+	return entry.shape.parameterTypes, nil
 }
 
 var errBindTooLong = &route.Refusal{

@@ -117,6 +117,11 @@ func (r *Reader) IsSyncNext() bool {
 	return r.remainingLength == 0 && header != nil && header[0] == Sync
 }
 
+// IsNext reports whether the input so far continues with a message of a type.
+func (r *Reader) IsNext(messageType byte) bool {
+	return r.remainingLength == 0 && r.start < r.end && r.buffer[r.start] == messageType
+}
+
 // IsInMessage reports whether the input so far ends within a message.
 func (r *Reader) IsInMessage() bool { return r.remainingLength > 0 || r.start < r.end }
 

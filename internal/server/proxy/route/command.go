@@ -34,7 +34,9 @@ func (a *analysis) planStatement(node ast.Node) {
 		plan.Kind = Tableless
 	case *ast.NotifyStmt:
 		plan.Kind, plan.Flags = Source, NeedsSource|Notifies
-	case *ast.ListenStmt, *ast.UnlistenStmt, *ast.VacuumStmt, *ast.CheckPointStmt, *ast.LoadStmt, *ast.ClusterStmt,
+	case *ast.ListenStmt:
+		plan.Kind, plan.Flags, plan.Name = Source, NeedsSource|Listens, a.getName(statement.Conditionname)
+	case *ast.UnlistenStmt, *ast.VacuumStmt, *ast.CheckPointStmt, *ast.LoadStmt, *ast.ClusterStmt,
 		*ast.ReindexStmt:
 		plan.Kind, plan.Flags = Source, NeedsSource
 	case *ast.ExplainStmt:

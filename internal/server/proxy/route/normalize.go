@@ -79,7 +79,7 @@ func acceptsType(column *Column, typeOID uint32) bool {
 		return column.Type == IntegerType
 	}
 	// An enum's OID differs between servers.
-	return column.Type == EnumType && typeOID >= firstUserOID && typeOID != unsupportedOID
+	return column.Type == EnumType && typeOID >= firstUserOID && typeOID != UnsupportedOID
 }
 
 // decodeBinary converts from the binary format to the text format.

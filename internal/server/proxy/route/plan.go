@@ -99,6 +99,8 @@ const (
 	// AcceptsNamedKey marks a CrossShardRead or Refused that one shard can run if the client names the key, by
 	// KeySetting or by Query.NamedKey.
 	AcceptsNamedKey
+	// Listens means that it is a LISTEN on the channel Plan.Name.
+	Listens
 )
 
 // KeySetting is the setting by which a client names the shard key. A comment does so as /* KeySetting='42' */.
@@ -155,10 +157,10 @@ type Plan struct {
 	Shape       string
 	Fingerprint uint64
 
-	start, end         position
-	rewrites           []rewrite
-	keys, assignedKeys []value
-	lookups            []lookupPlan
+	start, end               position
+	rewrites                 []rewrite
+	keys, assignedKeys       []value
+	lookups, assignedParents []lookupPlan
 	// arguments has those of an EXECUTE, or the literal of a SET. settingValue is a SET's value that is no literal.
 	arguments    []value
 	settingValue string
@@ -197,6 +199,8 @@ type Target struct {
 	// AssignedKeys has the known values of an AssignsKey. A row with another key makes the statement an ErrKeyChange,
 	// so they are the best hint for a lookup.
 	AssignedKeys []string
+	// AssignedParents has the rows whose key an AssignsKey takes, where `prepare` has added the shard key.
+	AssignedParents []RowLookup
 }
 
 // RowLookup names the rows of Table in which each of Columns has one of its Values. Columns is a unique key. For a

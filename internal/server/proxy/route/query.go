@@ -117,7 +117,7 @@ func (s Statement) GetArguments(parameters []Parameter) ([]Parameter, error) {
 	for i, argument := range s.arguments {
 		switch read, err := s.readDatum(argument, parameters); {
 		case err != nil || argument.cast != nil:
-			arguments[i] = Parameter{Value: []byte{}, TypeOID: unsupportedOID}
+			arguments[i] = Parameter{Value: []byte{}, TypeOID: UnsupportedOID}
 		case !read.isNull:
 			arguments[i] = Parameter{append([]byte{}, read.text...), read.isBinary, read.typeOID}
 		}
@@ -137,6 +137,7 @@ func (s Statement) Resolve(parameters []Parameter, target *Target) error {
 	target.Lookups = reader.appendLookups(target.Lookups, s.lookups)
 	err := reader.err
 	target.AssignedKeys = reader.appendTexts(target.AssignedKeys, s.assignedKeys, keyColumn)
+	target.AssignedParents = reader.appendLookups(nil, s.assignedParents)
 	return err
 }
 

@@ -21,8 +21,8 @@ const (
 	parameterValue
 )
 
-// unsupportedOID is the type of an argument whose value the planner does not know.
-const unsupportedOID = math.MaxUint32
+// UnsupportedOID is the type of an argument whose value the planner does not know.
+const UnsupportedOID = math.MaxUint32
 
 // value says where a constant of a statement comes from.
 type value struct {
@@ -157,7 +157,7 @@ func (r *valueReader) appendText(texts []string, element datum, outermost *cast,
 			continue
 		}
 		if element.typeOID = oidsByName[current.typeName]; current.isIndirect && element.isBinary {
-			element.typeOID = unsupportedOID
+			element.typeOID = UnsupportedOID
 		}
 	}
 	text, result := normalizeDatum(element, column)
@@ -185,7 +185,7 @@ var typeMaps = sync.Pool{New: func() any { return pgtype.NewMap() }}
 
 // splitArray returns the elements of an array of any dimensions.
 func splitArray(array datum) ([]datum, error) {
-	if array.typeOID == unsupportedOID {
+	if array.typeOID == UnsupportedOID {
 		return nil, ErrUnknownValue
 	}
 	if array.isBinary {

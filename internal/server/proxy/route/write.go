@@ -19,25 +19,46 @@ func (a *analysis) analyzeFilteredWrite(where ast.Node, returning *ast.NodeList,
 	return result
 }
 
-// analyzeAssignments records a SET of the shard key, unless it is to the row's own.
+// analyzeAssignments records a SET of the shard key, or of a column that it follows, unless it is to the row's own.
 func (a *analysis) analyzeAssignments(assignments []ast.Node, target *relation, level *scope) {
 	a.walk(assignments, level)
-	if target.occurrence == nil || len(target.occurrence.table.KeySourceColumns) > 0 {
+	if target.occurrence == nil {
 		return
 	}
 	table := target.occurrence.table
+	keyNames := table.KeySourceColumns
+	if len(keyNames) == 0 {
+		keyNames = []string{table.ShardKey}
+	}
 	for _, item := range assignments {
 		assignment := item.(*ast.ResTarget)
-		if a.getName(assignment.Name) != table.ShardKey {
+		name := a.getName(assignment.Name)
+		if !slices.Contains(keyNames, name) {
 			continue
 		}
-		key, assigned := table.GetColumn(table.ShardKey), a.getOperand(assignment.Val, level)
+		key, assigned := table.GetColumn(name), a.getOperand(assignment.Val, level)
 		if column, isColumn := assigned.getOnlyColumn(); isColumn && column == (tableColumn{target.occurrence, key}) {
 			continue
 		}
 		a.plan.Flags |= AssignsKey
-		if assigned != nil && assigned.hasValuesOf(key) {
+		switch {
+		case assigned == nil || !assigned.hasValuesOf(key):
+		case len(table.KeySourceColumns) == 0:
 			a.plan.assignedKeys = append(a.plan.assignedKeys, assigned.values...)
+		default:
+			a.addAssignedParent(table, name, assigned.values)
+		}
+	}
+}
+
+// addAssignedParent records the row from which a trigger will take the shard key, if one column refers to it.
+func (a *analysis) addAssignedParent(table *Table, column string, values []value) {
+	for _, key := range table.ForeignKeys {
+		parent := a.catalog.tables[key.Parent]
+		if parent != nil && parent.ShardKey != "" && slices.Equal(key.Columns, []string{column}) {
+			lookup := lookupPlan{table: parent, columns: parent.getColumns(key.ParentColumns), values: [][]value{values}}
+			a.plan.assignedParents = append(a.plan.assignedParents, lookup)
+			return
 		}
 	}
 }

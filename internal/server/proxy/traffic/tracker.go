@@ -147,6 +147,7 @@ func (t *Tracker) classify(statement route.Statement, parameters []route.Paramet
 	}
 	writes := statement.Has(route.WritesShard | route.LocksShard)
 	if writes {
+		t.sampleAssignedParents(statement.Fingerprint)
 		t.sampleLookups()
 	}
 	keys, assignedKeys := t.target.Keys, t.target.AssignedKeys
@@ -164,6 +165,17 @@ func (t *Tracker) classify(statement route.Statement, parameters []route.Paramet
 		return route.Refused, route.ErrKeyChange
 	}
 	return statement.Kind, nil
+}
+
+// sampleAssignedParents may give a write that sets a row's parent the keys of both.
+func (t *Tracker) sampleAssignedParents(fingerprint uint64) {
+	target := &t.target
+	if len(target.AssignedParents) == 0 {
+		return
+	}
+	if keys := t.recorder.sampleKeys(fingerprint, t.transaction.lastTime, target.Lookups, target.AssignedParents); keys != nil {
+		target.Keys, target.Lookups, target.AssignedKeys = append(target.Keys, keys[0]...), nil, keys[1]
+	}
 }
 
 // sampleLookups may replace the lookups of a write, and those of its transaction, with their keys.
