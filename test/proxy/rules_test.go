@@ -22,7 +22,8 @@ const rulesSchema = `CREATE FUNCTION add_note(id int8) RETURNS void LANGUAGE plp
 	CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql
 		AS $$ BEGIN PERFORM pg_notify('Events', NEW.amount::text); RETURN NULL; END $$;
 	CREATE TRIGGER announce AFTER UPDATE ON events FOR EACH ROW EXECUTE FUNCTION announce();
-	CREATE TABLE labels (id int8 PRIMARY KEY, shipment_id int8 NOT NULL REFERENCES shipments);
+	CREATE FUNCTION set_memory() RETURNS void LANGUAGE plpgsql AS $$ BEGIN SET LOCAL work_mem = '6MB'; END $$;
+	CREATE TABLE labels (id int8 PRIMARY KEY, shipment_id int8 NOT NULL REFERENCES shipments DEFERRABLE);
 	INSERT INTO labels SELECT id, id FROM shipments;
 	SELECT setval('accounts_id_seq', 100), setval('shipments_id_seq', 100), setval('events_id_seq', 100)`
 
@@ -220,6 +221,20 @@ func TestRoutingRules(t *testing.T) {
 				client.Fatalf("account %d has %s shipments, expected 4: %v", account, result.Rows, result.Err)
 			}
 		}
+	})
+	runCase("settings apply on every side", func(client sqlClient) {
+		const read = "SELECT current_setting('app.label'), current_setting('work_mem') FROM shipments WHERE id = {a}"
+		client.run("BEGIN", "SELECT set_config('app.label', id::text, true) FROM notes", read+" => 0 4MB",
+			"SELECT set_memory()", read+" => 0 6MB", "COMMIT", read+" =>  4MB")
+		runSQL(client.T, c.sourceURL, "ALTER ROLE application SET app.label = 'default'; ALTER ROLE application SET work_mem = '3MB'")
+		defer runSQL(client.T, c.sourceURL, "ALTER ROLE application RESET ALL")
+		sqlClient{client.T, c.connect(c.proxyURL + "&work_mem=2MB")}.run(read + " => default 2MB")
+	})
+	runCase("names that the planner does not qualify", func(client sqlClient) {
+		client.run("BEGIN", "INSERT INTO events (shipment_id, account_id) VALUES ({a}, {a})",
+			"SELECT currval(pg_get_serial_sequence('events', 'id')) = lastval() => t",
+			"SET CONSTRAINTS labels_shipment_id_fkey IMMEDIATE", "SELECT count(*) FROM events WHERE shipment_id IS NULL => 0",
+			"SELECT count(*) FROM events WHERE 1 = 0 => 0", "ROLLBACK")
 	})
 	runCase("SQL's PREPARE", func(client sqlClient) {
 		client.run("PREPARE weigh (int8, int8) AS UPDATE shipments SET weight = $2 WHERE id = $1 RETURNING weight",

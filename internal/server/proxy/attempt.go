@@ -280,6 +280,11 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 			return err
 		}
 	}
+	if found.plan.Has(route.ReadsReference) && !chosen.side.isSource() {
+		if err := s.requireCurrentReferences(); err != nil {
+			return err
+		}
+	}
 	if chosen.awaitsTotal {
 		if err := s.awaitTotal(found.plan); err != nil {
 			return err
@@ -299,6 +304,9 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 	}
 	server, transaction := s.server, &s.routing.transaction
 	isAttempt = s.prepareExecuted(found) || isAttempt
+	if found.readsSequenceValue() || found.text != nil && namesConstraints(found.plan, found.text.Text) {
+		isAttempt = server.extendSearchPath() || isAttempt
+	}
 	isAttempt = s.discardForeignSequenceValues(found) || isAttempt || chosen.needsRow || s.routing.attempt.mayMeetFence
 	isAttempt = isAttempt && !u.isPartial
 	if isAttempt {
@@ -309,7 +317,8 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 	if found.plan.Control == route.RollbackTo {
 		transaction.isFailed = false
 	}
-	s.routing.hasChangedReferences = s.routing.hasChangedReferences || found.plan.Has(route.WritesReference)
+	s.routing.hasChangedReferences = s.routing.hasChangedReferences || found.plan.Has(route.WritesReference) ||
+		found.plan.Kind == route.CrossShardRead && found.plan.Has(route.WritesSource)
 	server.query, server.part.hasRun = found.query, server.part.hasRun || found.plan.Kind > route.Setting ||
 		found.plan.Kind == route.Tableless
 	server.mayMoveRow = found.plan.Has(route.AssignsKey) && !chosen.side.isSource() && s.mayAssignOtherShard(chosen.side)
@@ -409,4 +418,5 @@ func (s *session) recordStatement(found *subject, chosen destination) {
 	if found.hasNamedPortal || u.has(bindStep) && !u.has(executeStep) || found.keepsState() {
 		s.server.part.hasState = true
 	}
+	s.recordHiddenSettings(found)
 }

@@ -146,6 +146,7 @@ func (a *authenticator) readRole(name string) (source.Role, error) {
 func (a *authenticator) logInToServer(login upstream.Login, role source.Role) (*identity, error) {
 	// A key has the role's version, so a new session never gets a connection from before a change of the role.
 	key := strings.Join([]string{login.User, role.Version, login.Parameters}, "\x00\x00")
+	login.SourceDefaults = encodeDefaults(role.Settings, login.Parameters)
 	if login.Password != "" {
 		// Without the verifier, only the server can tell that a password has changed.
 		return a.openFirstConnection(login, key)
@@ -178,6 +179,19 @@ func (a *authenticator) logInToServer(login upstream.Login, role source.Role) (*
 		return result.identity, result.err
 	})
 	return shared.(*identity), err
+}
+
+// encodeDefaults returns those of a role's settings that the client's startup parameters do not replace.
+func encodeDefaults(settings []string, parameters string) (encoded string) {
+	given := strings.FieldsFunc(strings.ToLower(parameters), func(r rune) bool { return r == 0 || r == ' ' || r == '=' })
+	for _, setting := range settings {
+		name, value, _ := strings.Cut(setting, "=")
+		lowered := strings.ToLower(name)
+		if !slices.Contains(given, lowered) && !slices.Contains(given, "-c"+lowered) && !slices.Contains(given, "--"+lowered) {
+			encoded += pgwire.EncodeParameters(pgwire.Parameter{Name: name, Value: value})
+		}
+	}
+	return encoded
 }
 
 // openFirstConnection needs no slot of the pool, so a client can log in while all are taken.

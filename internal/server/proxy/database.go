@@ -72,6 +72,9 @@ func computeDefaultPoolSize(connectionLimit, proxyCount int) int {
 
 // connect logs in to the database.
 func (d *database) connect(login upstream.Login) (*upstream.Connection, error) {
+	if !d.isSource() {
+		login.Parameters += login.SourceDefaults
+	}
 	login.Parameters += pgwire.EncodeParameters(pgwire.Parameter{Name: "database", Value: d.name})
 	return d.server.Connect(context.Background(), login)
 }

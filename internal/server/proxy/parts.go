@@ -27,7 +27,8 @@ func (s *session) isPart(server *serverConnection) bool {
 func (s *session) hasState(server *serverConnection) bool {
 	transaction := &s.routing.transaction
 	isOn := func(candidate *side) bool { return candidate != nil && candidate.database == server.database }
-	return s.isPart(server) && (server.part.hasState || isOn(transaction.bound) || isOn(transaction.undetermined))
+	return s.isPart(server) && (server.part.hasState || isOn(transaction.bound) || isOn(transaction.undetermined) ||
+		isOn(transaction.unloggedSide))
 }
 
 func (s *session) hasOtherParts() bool { return slices.ContainsFunc(s.routing.parked, s.isPart) }
@@ -252,6 +253,9 @@ func (s *session) rollBackPart() error {
 func (s *session) sendLog() {
 	server, log := s.server, s.routing.transaction.log
 	for _, entry := range log[min(server.part.logCount, len(log)):] {
+		if namesConstraints(entry.plan, entry.text) {
+			server.extendSearchPath()
+		}
 		switch {
 		case entry.arguments != "":
 			server.sendCall(forRouting, entry.text, server.localizeTypes(entry.parameterTypes), entry.arguments)
@@ -279,6 +283,7 @@ func (s *session) endTransaction(isCommit bool) error {
 		return err
 	}
 	isCommit, transaction.bound, transaction.undetermined = isCommit && !transaction.isFailed, nil, nil
+	transaction.unloggedSide = nil
 	wasSkipping := s.isSkipping()
 	for {
 		if s.server != nil {

@@ -210,6 +210,9 @@ func (s *session) routeUnit(u *unit) error {
 	if err := s.planSubject(subject); err != nil {
 		return err
 	}
+	if err := s.logHiddenSettings(subject.plan); err != nil {
+		return err
+	}
 	switch plan := subject.plan; {
 	case subject.isSplit:
 		return s.splitQuery(subject)
@@ -228,7 +231,8 @@ func (s *session) continuesOnServer(subject *subject) bool {
 	server, transaction := s.server, &s.routing.transaction
 	if server == nil || server.requests.getLength() == 0 || transaction.bound == nil || transaction.bound != server.side ||
 		subject.side != nil || subject.text == nil || !subject.unit.has(bindStep) || !subject.unit.has(executeStep) ||
-		subject.hasNamedPortal || transaction.hasStaleSettings || s.planSubject(subject) != nil {
+		subject.hasNamedPortal || transaction.hasStaleSettings || transaction.unloggedSide != nil ||
+		s.planSubject(subject) != nil {
 		return false
 	}
 	plan := subject.plan

@@ -125,15 +125,19 @@ func (c *serverConnection) sendCall(from origin, sql, parameterTypes, arguments 
 
 // sendQuery is sendCall with parameters and results in text format.
 func (c *serverConnection) sendQuery(from origin, sql string, values ...string) {
+	c.sendCall(from, sql, emptyStatementKey.parameterTypes, encodeArguments(values...))
+}
+
+// encodeArguments returns the end of a Bind in text format.
+func encodeArguments(values ...string) string {
 	if len(values) == 0 {
-		c.sendCall(from, sql, emptyStatementKey.parameterTypes, noArguments)
-		return
+		return noArguments
 	}
 	arguments := binary.BigEndian.AppendUint16([]byte{0, 0}, uint16(len(values)))
 	for _, value := range values {
 		arguments = append(binary.BigEndian.AppendUint32(arguments, uint32(len(value))), value...)
 	}
-	c.sendCall(from, sql, emptyStatementKey.parameterTypes, string(append(arguments, 0, 0)))
+	return string(append(arguments, 0, 0))
 }
 
 // prepare sends a statement under a new name, and asks for its shape.

@@ -73,6 +73,9 @@ func (s *session) runWholeQuery(found *subject) (err error) {
 // followStatement records a statement that has succeeded on the source, which has the transaction's only part.
 func (s *session) followStatement(statement route.Statement) {
 	transaction := &s.routing.transaction
+	if statement.Has(route.CallsSetConfig) && !isLogged(statement.Plan) {
+		transaction.unloggedSide = s.proxy.sourceSide
+	}
 	switch isEnd := isTransactionEnd(statement.Plan); {
 	case isEnd && statement.Has(route.Chains):
 		transaction.chain()

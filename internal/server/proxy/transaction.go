@@ -66,6 +66,8 @@ type transaction struct {
 	unnamed portal
 	cursors map[string]*side
 
+	// unloggedSide has run a statement that may have changed settings, which the log lacks.
+	unloggedSide *side
 	// settings replaces the session's. It has to be read again if hasStaleSettings.
 	settings         *routingSettings
 	hasStaleSettings bool

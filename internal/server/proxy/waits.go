@@ -15,8 +15,6 @@ import (
 
 const (
 	minRetryDelay, maxRetryDelay = 2 * time.Millisecond, 50 * time.Millisecond
-	// catchUpTimeout limits one wait for a stream, which a migration stops for some seconds.
-	catchUpTimeout = 30 * time.Second
 	// heldRowTimeout is how long a read waits for the release of a held row, most of which are held only briefly.
 	heldRowTimeout = 2 * time.Second
 	// heldTablesMaxAge is how long a conflict that the total table has seen can go unnoticed by a lookup.
@@ -92,9 +90,10 @@ func (s *session) sleep(delay time.Duration) error {
 
 // streamWaits shares each wait for the streams between all sessions that need it.
 type streamWaits struct {
-	total, heldTables *source.SharedWait[*heldTables]
-	references        *source.SharedWait[struct{}]
-	lastHeldTables    atomic.Pointer[heldTables]
+	total, heldTables, references *source.SharedWait[*heldTables]
+	// areReferencesBehind means that the last wait for the reference tables has failed.
+	areReferencesBehind atomic.Bool
+	lastHeldTables      atomic.Pointer[heldTables]
 }
 
 type heldTables struct {
@@ -117,14 +116,16 @@ func (p *Proxy) initializeWaits() {
 		})
 	}
 	p.waits.total, p.waits.heldTables = share(Streams.AwaitTotal), share(Streams.ListHeldTables)
-	p.waits.references = source.NewSharedWait(func() (struct{}, error) {
-		return struct{}{}, p.retryCatchUp(p.options.Streams.AwaitReferences)
+	p.waits.references = source.NewSharedWait(func() (*heldTables, error) {
+		err := p.retryCatchUp(p.options.Streams.AwaitReferences)
+		p.waits.areReferencesBehind.Store(err != nil)
+		return nil, err
 	})
 }
 
-// retryCatchUp outlasts a handoff, a restart or a short repair.
+// retryCatchUp outlasts a handoff, a migration, a restart or a short repair.
 func (p *Proxy) retryCatchUp(catchUp func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(p.lifetime, min(catchUpTimeout, p.options.Limits.WaitTimeout))
+	ctx, cancel := context.WithTimeout(p.lifetime, p.options.Limits.WaitTimeout)
 	defer cancel()
 	var firstErr error
 	for backoff := (wait.Backoff{MinDelay: minRetryDelay, MaxDelay: maxRetryDelay}); ; {
@@ -157,13 +158,13 @@ func (s *session) awaitStreams(shared *source.SharedWait[*heldTables]) (held *he
 	if err == nil {
 		return held, nil
 	}
-	s.proxy.options.Logger.Warn("the total table has not caught up for a read across shards", "error", err)
+	s.proxy.options.Logger.Warn("a stream has not caught up for a read", "error", err)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, statementError{pgwire.NewError(unavailableCode,
-			"the total table has not caught up with the shards in time; `tablesplit status` shows its lag")}
+			"a stream has not caught up in time for the read; `tablesplit status` shows its lag")}
 	}
 	return nil, statementError{pgwire.NewError(unavailableCode,
-		"the total table is not current; `tablesplit status` and the proxy's log have the cause")}
+		"a copy that the statement reads is not current; `tablesplit status` and the proxy's log have the cause")}
 }
 
 // findHeldTable returns one of names that plan may read, or "".
@@ -217,4 +218,13 @@ func (s *session) isHeld(table string) (bool, error) {
 		}
 	}
 	return slices.Contains(held.names, table), nil
+}
+
+// requireCurrentReferences precedes a read of a shard's reference tables, which may lack an acknowledged commit.
+func (s *session) requireCurrentReferences() error {
+	if !s.proxy.waits.areReferencesBehind.Load() {
+		return nil
+	}
+	_, err := s.awaitStreams(s.proxy.waits.references)
+	return err
 }

@@ -2,6 +2,7 @@ package route
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/multigres/multigres/go/common/parser/ast"
 )
@@ -45,7 +46,14 @@ func (a *analysis) getCondition(node ast.Node, visible *scope) *condition {
 		if predicate.Boolop != ast.NOT_EXPR {
 			return a.combineConditions(predicate, visible)
 		}
+	case *ast.NullTest:
+		if predicate.Nulltesttype == ast.IS_NULL && a.isNeverNull(predicate.Arg, visible) {
+			return &condition{isDisjunction: true}
+		}
 	case *ast.A_Expr:
+		if a.isOneEqualsZero(predicate) {
+			return &condition{isDisjunction: true}
+		}
 		if a.isOperator(predicate.Name, "=") {
 			return a.getComparison(predicate, visible)
 		}
@@ -64,6 +72,48 @@ func (a *analysis) getCondition(node ast.Node, visible *scope) *condition {
 		}
 	}
 	return nil
+}
+
+// isNeverNull reports whether node is a NOT NULL column, in a statement without the constructs that could add a NULL.
+func (a *analysis) isNeverNull(node ast.Node, visible *scope) bool {
+	if _, isReference := removeParentheses(node).(*ast.ColumnRef); !isReference ||
+		slices.ContainsFunc(a.lexemes[1:], func(l lexeme) bool { return l.matches("join", "select", "using", "values") }) {
+		return false
+	}
+	found, isColumn := a.getOperand(node, visible).getOnlyColumn()
+	return isColumn && found.column.IsNotNull
+}
+
+// mayHaveOneEqualsZero is part of the cache's key, so that the plans of all other texts are independent of their numbers.
+func mayHaveOneEqualsZero(text string) bool {
+	return strings.Contains(text, "1=0") || strings.Contains(text, "1 = 0")
+}
+
+// isOneEqualsZero recognizes ActiveRecord's condition for an empty list.
+func (a *analysis) isOneEqualsZero(comparison *ast.A_Expr) bool {
+	if comparison.Kind != ast.AEXPR_OP || !a.isOperator(comparison.Name, "=") {
+		return false
+	}
+	left, right := a.getNumberText(comparison.Lexpr), a.getNumberText(comparison.Rexpr)
+	if left == "" || right == "" || !mayHaveOneEqualsZero(a.query.Text) {
+		return false
+	}
+	a.plan.dependsOnHoles = true
+	return left == "1" && right == "0"
+}
+
+// getNumberText returns the text of a literal number without a sign, or "".
+func (a *analysis) getNumberText(node ast.Node) string {
+	constant, isConstant := node.(*ast.A_Const)
+	if !isConstant {
+		return ""
+	}
+	read := a.getConstant(constant)
+	if read == nil || !read.values[0].isNumber || read.values[0].isNegative {
+		return ""
+	}
+	hole := a.query.holes[read.values[0].index]
+	return a.query.Text[hole.start:hole.end]
 }
 
 func (a *analysis) combineConditions(predicate *ast.BoolExpr, visible *scope) *condition {

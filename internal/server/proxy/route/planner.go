@@ -78,6 +78,9 @@ func (p *Planner) findPlans(query *Query) []*Plan {
 	query.holes = append(query.firstHoles[:0], holes...)
 	key = append(append(key, 0, 0), query.environment.SearchPath...)
 	key = append(append(key, 0), query.environment.User...)
+	if mayHaveOneEqualsZero(query.Text) {
+		key = append(key, 0)
+	}
 	if len(key) <= maxPooledBytes {
 		buffers.key, buffers.holes = key, holes
 		defer p.buffers.Put(buffers)

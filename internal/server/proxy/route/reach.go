@@ -65,6 +65,8 @@ func summarize(body lexemes) (result summary) {
 			result.flags |= opaqueReach
 		case current.matches("update", "share") && previous.matches("for", "key"), current.matches("lock"):
 			result.hasLockingClause = true
+		case current.matches("set") && body.get(i+1).matches("local", "role", "session"):
+			result.flags |= CallsSetConfig
 		case current.matches("alter", "create", "drop"):
 			result.hasDDL = true
 			result.flags |= NeedsSource | WritesSource

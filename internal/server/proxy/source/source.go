@@ -131,6 +131,8 @@ type Role struct {
 	// Verifier is pg_authid.rolpassword, if CanReadVerifier and it has not expired.
 	Verifier        string
 	CanReadVerifier bool
+	// Settings has NAME=VALUE for each default of the role or the database that any role can set, the strongest last.
+	Settings []string
 }
 
 const roleQuery = `SELECT concat_ws(' ', oid, rolcanlogin, rolsuper, rolvaliduntil < now(),
@@ -140,14 +142,22 @@ const roleQuery = `SELECT concat_ws(' ', oid, rolcanlogin, rolsuper, rolvalidunt
 				AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))))
 	FROM pg_roles WHERE rolname = $1::text`
 
+const roleSettingsQuery = `ARRAY(SELECT entry FROM pg_db_role_setting, unnest(setconfig) entry, split_part(entry, '=', 1) name
+	WHERE setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = $1::text))
+		AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+		AND name NOT IN ('default_tablespace', 'temp_tablespaces') AND (name = 'role' OR strpos(name, '.') > 0
+			OR lower(name) IN (SELECT lower(known.name) FROM pg_settings known WHERE context = 'user'))
+	ORDER BY setrole, setdatabase)`
+
 const verifierQuery = `SELECT coalesce(rolpassword, '') FROM pg_authid
 	WHERE rolname = $1::text AND (rolvaliduntil < now()) IS NOT TRUE`
 
 // ReadRole returns the current state of a role.
 func (s *Source) ReadRole(name string) (role Role, err error) {
 	err = s.runQueries(func(ctx context.Context, connection *pgx.Conn) error {
-		query := "SELECT coalesce((" + roleQuery + "), ''), has_column_privilege('pg_authid', 'rolpassword', 'SELECT')"
-		err := connection.QueryRow(ctx, query, name).Scan(&role.Version, &role.CanReadVerifier)
+		query := "SELECT coalesce((" + roleQuery + "), ''), " + roleSettingsQuery +
+			", has_column_privilege('pg_authid', 'rolpassword', 'SELECT')"
+		err := connection.QueryRow(ctx, query, name).Scan(&role.Version, &role.Settings, &role.CanReadVerifier)
 		if err != nil || !role.CanReadVerifier {
 			return err
 		}

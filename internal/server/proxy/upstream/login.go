@@ -30,6 +30,8 @@ type Login struct {
 	Parameters string
 	Keys       scram.Keys
 	Password   string
+	// SourceDefaults has the startup parameters by which a shard's server gives the role its defaults on the source.
+	SourceDefaults string
 	// ShownSettings has the names for Connection.Settings.
 	ShownSettings []string
 }
