@@ -2,7 +2,7 @@
 
 An application must be able to change its connection URL and nothing else. That rules out PgBouncer's contract, in which
 session state is the application's problem, and it asks for PgBouncer's cost per transaction. This entry covers the pooler.
-The last section is how routing fits on it. Figures are from a machine with a load average of 40 to 60 on 32 cores, so
+[Routing](proxy-routing.md) has its own. Figures are from a machine with a load average of 40 to 60 on 32 cores, so
 they show only rough ratios.
 
 ## Layout
@@ -135,17 +135,3 @@ It found the first two.
 - The reset prepared its `SELECT`s before its `BEGIN ISOLATION LEVEL`, which fails under any other default level.
 - pgbench prepares synchronously, so with more clients than connections it waits for itself. An overflow connection that
   closed after each use gave 47 transactions/s in the first 4 s, and one that stays gave 3,400.
-
-## Where routing goes
-
-| Need | Today's mechanism | What to add |
-|---|---|---|
-| Several databases | `database` is one server's database with its pool, keyed by role. `acquireSlot` takes one, and a `serverConnection` knows its own | One per shard database, and `lastSlotID` per database. `upstream.Login` works on each server that has the same verifier or password |
-| A plan per statement | `sqltext.Cache` returns an immutable `Statement` for each `Query` and `Parse`, and a `Bind` finds it by name, with `FindBindParameter` for its values | The parser's plan as a field, counted in `getSize`. A text is stored at its second use, so literal SQL needs a key without its constants |
-| The decision | `admitStatement` is the only way to a server for a `Query` or `Bind`, and can refuse | The choice of the database. `handleParse` acquires a connection too: let it describe on the source, since `resolveStatement` prepares wherever the `Bind` goes |
-| Delayed `BEGIN` and `SET` | `sendReset` replays settings as hidden requests. `writeToClient` answers while no connection is held | A list of the transaction's statements so far, sent with origin `forClient` after the reset. A `SET` must still run somewhere at once, to fail in time |
-| A side check in the same round trip | A request with origin `forClient` shows only its error, and the server then skips the client's batch. `refusal` replaces an error | `appendCall` of the check before the `Bind`. Before a simple `Query` it needs a hidden `Sync` if it fails, since the server then skips the `Query` |
-| Holding and resending | `runUnlocked` waits with the session's messages unread, and `isCancelPending` ends a wait. `skipUntilSync` reverses a failed batch's changes. Replies collect in `serverConnection.replies` | A bounded copy of the batch's frames, kept until a reply is forwarded, and passed to `handleFrame` again |
-
-`OwnershipGuard`'s refusal and `fence.LeaseDuration` go when the side check exists. `source.batcher` is also R26's wait:
-one catch-up for all the reads that began before it.

@@ -226,8 +226,8 @@ func TestRoutingRules(t *testing.T) {
 		const read = "SELECT current_setting('app.label'), current_setting('work_mem') FROM shipments WHERE id = {a}"
 		client.run("BEGIN", "SELECT set_config('app.label', id::text, true) FROM notes", read+" => 0 4MB",
 			"SELECT set_memory()", read+" => 0 6MB", "COMMIT", read+" =>  4MB")
-		runSQL(client.T, c.sourceURL, "ALTER ROLE application SET app.label = 'default'; ALTER ROLE application SET work_mem = '3MB'")
-		defer runSQL(client.T, c.sourceURL, "ALTER ROLE application RESET ALL")
+		runSQL(client.T, c.source.GetURL("source"), "ALTER ROLE application SET app.label = 'default'; ALTER ROLE application SET work_mem = '3MB'")
+		defer runSQL(client.T, c.source.GetURL("source"), "ALTER ROLE application RESET ALL")
 		sqlClient{client.T, c.connect(c.proxyURL + "&work_mem=2MB")}.run(read + " => default 2MB")
 	})
 	runCase("names that the planner does not qualify", func(client sqlClient) {
@@ -267,6 +267,7 @@ func TestRoutingRules(t *testing.T) {
 			"ALTER TABLE shipments ADD number serial", "CREATE UNIQUE INDEX ON events (shipment_id)",
 			"CREATE UNIQUE INDEX CONCURRENTLY ON events (shipment_id)", "ALTER TYPE stage RENAME VALUE 'new' TO 'fresh'",
 			"ALTER TABLE shipments DISABLE TRIGGER USER", "ALTER TABLE events ADD note int8 REFERENCES notes",
+			"REVOKE ALL ON shipments FROM guest", "REVOKE ALL ON ALL TABLES IN SCHEMA public FROM guest",
 			"ALTER TABLE shipments DROP history; ALTER TABLE shipments ADD history int",
 		} {
 			client.run(refused+" => TS005", "BEGIN", "INSERT INTO notes VALUES (4, 0)", refused+" => TS005", "COMMIT => ROLLBACK")

@@ -8,11 +8,8 @@ import (
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
-	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
-	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 )
 
 const (
@@ -31,7 +28,8 @@ var (
 
 // sideCheckCodes are the errors of a side check after which the statement is held: those of the fence, of an epoch that
 // is too low, of a lock_timeout, and of metadata that an abort has dropped.
-var sideCheckCodes = append([]string{"22012", "55P03", "3F000", undefinedTable, "42883", serializationFailure}, fenceCodes...)
+var sideCheckCodes = append(
+	[]string{"22012", "55P03", "3F000", undefinedTable, "42883", serializationFailure}, fenceCodes...)
 
 type attemptState uint8
 
@@ -159,15 +157,6 @@ func (s *session) beginAttempt(chosen destination) (hasRequests bool, err error)
 	return server.requests.getLength() > requestCount, s.failure
 }
 
-// isCheckedByTrigger reports whether a statement is a transaction of its own that writes on a shard. The fence's statement
-// trigger then makes the side check, which the server would otherwise run twice.
-func (s *session) isCheckedByTrigger(found *subject, chosen destination) bool {
-	u, plan := found.unit, found.plan
-	return plan.Has(route.WritesShard) && !plan.Has(route.GeneratesKey) && !chosen.side.isSource() &&
-		(u.isQuery() || u.needsSync && u.has(executeStep)) && !u.isPartial &&
-		!s.routing.transaction.isOpen() && !s.hasAnyState() && !s.hasSnapshotIsolation()
-}
-
 // sendSideCheck makes the server skip what follows unless its side is the shard's write side.
 func (s *session) sendSideCheck(shard int) {
 	server, a := s.server, &s.routing.attempt
@@ -179,7 +168,8 @@ func (s *session) sendSideCheck(shard int) {
 	server.part.checked, server.part.hasRun = append(server.part.checked, sideCheck{server.side, shard}), true
 	// A restored side can pass for the write side of an older epoch. A restore ends every connection.
 	if epochs := s.routing.ownership.Epochs; shard != allShards && server.confirmedEpochs[shard] != epochs[shard] {
-		query := "SELECT 1 / pg_catalog.count(*) FROM " + server.side.metadata + ".route WHERE shard = $1 AND epoch >= $2"
+		query := "SELECT 1 / pg_catalog.count(*) FROM " + server.side.metadata +
+			".route WHERE shard = $1 AND epoch >= $2"
 		server.sendQuery(forSideCheck, query, strconv.Itoa(shard), fmt.Sprint(epochs[shard]))
 		a.checkedEpochs = append(a.checkedEpochs, shard)
 	}
@@ -269,154 +259,4 @@ func (s *session) runQuery(chosen destination, sql string, arguments ...string) 
 	}
 	err := s.finishAttempt()
 	return a.values, err
-}
-
-// sendUnit sends a unit to its destination, and records the statement's effects on the transaction.
-func (s *session) sendUnit(found *subject, chosen destination) error {
-	u := found.unit
-	if u.isPartial && len(chosen.shards) > 0 {
-		// The unit cannot be sent again.
-		if _, err := s.runQuery(chosen, ""); err != nil {
-			return err
-		}
-	}
-	if found.plan.Has(route.ReadsReference) && !chosen.side.isSource() {
-		if err := s.requireCurrentReferences(); err != nil {
-			return err
-		}
-	}
-	if chosen.awaitsTotal {
-		if err := s.awaitTotal(found.plan); err != nil {
-			return err
-		}
-	}
-	if table := findHeldTable(s.routing.transaction.heldTables, found.plan); table != "" && chosen.side.isSource() &&
-		found.plan.Has(route.ReadsShard) && len(chosen.shards) == 0 {
-		return newHeldRowError(table)
-	}
-	if !s.routing.ownership.IsConfirmed && chosen.side.isSource() && len(chosen.shards) > 0 {
-		return errRetry
-	}
-	chosen.isCheckedByTrigger = s.isCheckedByTrigger(found, chosen)
-	isAttempt, err := s.beginAttempt(chosen)
-	if err != nil {
-		return err
-	}
-	server, transaction := s.server, &s.routing.transaction
-	isAttempt = s.prepareExecuted(found) || isAttempt
-	if found.readsSequenceValue() || found.text != nil && namesConstraints(found.plan, found.text.Text) {
-		isAttempt = server.extendSearchPath() || isAttempt
-	}
-	isAttempt = s.discardForeignSequenceValues(found) || isAttempt || chosen.needsRow || s.routing.attempt.mayMeetFence
-	isAttempt = isAttempt && !u.isPartial
-	if isAttempt {
-		s.routing.attempt.state = attemptOpen
-	}
-	// A Sync commits an implicit transaction, so it has to wait if that has anything else to commit.
-	sendsSync := u.needsSync && (transaction.isExplicit || !s.hasOtherParts() && (!isAttempt || !s.hasState(server)))
-	if found.plan.Control == route.RollbackTo {
-		transaction.isFailed = false
-	}
-	s.routing.hasChangedReferences = s.routing.hasChangedReferences || found.plan.Has(route.WritesReference) ||
-		found.plan.Kind == route.CrossShardRead && found.plan.Has(route.WritesSource)
-	server.query, server.part.hasRun = found.query, server.part.hasRun || found.plan.Kind > route.Setting ||
-		found.plan.Kind == route.Tableless
-	server.mayMoveRow = found.plan.Has(route.AssignsKey) && !chosen.side.isSource() && s.mayAssignOtherShard(chosen.side)
-	s.routing.endsImplicitBlock = !transaction.isExplicit && server.isBatchOpen && server.hasOwnCallInBatch &&
-		found.query != nil && len(found.query.Statements) == 1 && found.plan.Kind != route.Transaction
-	err = s.forwardUnit(u, sendsSync)
-	server.query, s.routing.endsImplicitBlock = nil, false
-	if err == nil && isAttempt {
-		err = s.finishAttempt()
-	}
-	if err != nil {
-		s.undoParse(found)
-		return err
-	}
-	u.needsSync = u.needsSync && !sendsSync
-	s.recordStatement(found, chosen)
-	return nil
-}
-
-// discardForeignSequenceValues completes a reset that a shard's connection has omitted, once that matters.
-func (s *session) discardForeignSequenceValues(found *subject) (hasRequest bool) {
-	server := s.server
-	if !server.hasForeignSequenceValues || found.text == nil || !found.plan.Has(route.WritesShard) &&
-		s.proxy.source.Catalog.GetEffects(found.text).Flags&(sqltext.MayWrite|sqltext.ReadsSequenceState) == 0 {
-		return false
-	}
-	server.sendQuery(forRouting, "DISCARD SEQUENCES")
-	server.hasForeignSequenceValues = false
-	return true
-}
-
-// mayAssignOtherShard is false if the statement's known values of the shard key all belong to target.
-func (s *session) mayAssignOtherShard(target *side) bool {
-	keys := s.routing.target.AssignedKeys
-	return len(keys) == 0 || slices.ContainsFunc(keys, func(key string) bool { return s.proxy.computeShard(key) != target.shard })
-}
-
-// forwardUnit passes a unit's messages to the pooler.
-func (s *session) forwardUnit(u *unit, sendsSync bool) error {
-	for index := range u.messages {
-		frame := u.getFrame(index)
-		if server := s.server; server.query != nil && frame.Type == pgwire.Query && server.getRenamedSchema() != "" {
-			text := server.query.AppendText(nil, server.side.schema)
-			frame.Bytes = pgwire.AppendEncoded(nil, &pgproto3.Query{String: string(text)})
-		} else if frame.Type == pgwire.Bind {
-			frame = server.localizeBind(frame, s.routing.subject.parameterTypes)
-		}
-		if err := s.handleFrame(frame); err != nil {
-			return err
-		}
-		if frame.Type == pgwire.Bind && !frame.IsPartial && !u.has(describePortalStep) {
-			s.server.describeUnknownColumns(frame)
-		}
-	}
-	if sendsSync {
-		return s.handleFrame(syncFrame)
-	}
-	return nil
-}
-
-// undoParse lets a unit with a named Parse be sent again.
-func (s *session) undoParse(found *subject) {
-	if parse, hasParse := found.unit.findFrame(parseStep); hasParse && found.side == nil {
-		_, names := decodeStep(parse)
-		s.statements.remove(s.statements.named[string(names.statement)])
-	}
-}
-
-// recordStatement follows a unit that a side has taken.
-func (s *session) recordStatement(found *subject, chosen destination) {
-	routing, transaction, plan, u := &s.routing, &s.routing.transaction, found.plan, found.unit
-	switch {
-	case chosen.binds && transaction.bound == nil && transaction.undetermined == chosen.side:
-		transaction.bindUndetermined()
-	case chosen.binds && transaction.bound == nil:
-		transaction.bound, transaction.wasBoundUndivided = chosen.side, !routing.ownership.IsDivided
-	case chosen.mayWrite && transaction.bound != chosen.side && found.mayHideWrite():
-		transaction.undetermined = chosen.side
-	}
-	transaction.hasWrittenReference = transaction.hasWrittenReference || plan.Has(route.WritesReference)
-	if len(chosen.shards) == 1 && chosen.shards[0] != allShards {
-		routing.lastShard = chosen.shards[0]
-	}
-	if plan.Has(route.WritesShard) || found.text != nil && found.text.Flags&sqltext.MayWrite != 0 {
-		routing.lastWriteSide = chosen.side
-	}
-	if u.has(bindStep) || found.predatesCutover {
-		predatesCutover := !routing.ownership.IsDivided && !u.has(executeStep)
-		transaction.setPortal(found.portal, portal{chosen.side, found.statement, predatesCutover})
-	}
-	if plan.Has(route.DeclaresCursor) {
-		if transaction.cursors == nil {
-			transaction.cursors = map[string]*side{}
-		}
-		transaction.cursors[plan.Name] = chosen.side
-	}
-	if found.hasNamedPortal || u.has(bindStep) && !u.has(executeStep) || found.keepsState() {
-		s.server.part.hasState = true
-	}
-	s.recordHiddenSettings(found)
 }

@@ -74,7 +74,9 @@ func (d decider) chooseSource(plan *route.Plan) (destination, error) {
 	case !d.isBoundToShard():
 		// A later statement may read the total tables in this snapshot.
 		awaitsTotal := d.hasSnapshot && d.bound == nil
-		return destination{side: d.source, binds: writes || d.hasSnapshot, mayWrite: true, awaitsTotal: awaitsTotal}, nil
+		return destination{
+			side: d.source, binds: writes || d.hasSnapshot, mayWrite: true, awaitsTotal: awaitsTotal,
+		}, nil
 	case writes:
 		return destination{}, route.ErrTwoSides
 	case plan.Has(route.ReadsReference) && !plan.Has(route.NeedsSource):

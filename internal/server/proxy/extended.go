@@ -78,7 +78,8 @@ func (s *session) handleParse(frame pgwire.Frame) error {
 	}
 	s.statements.add(created)
 	s.state.unshareIfSettingsChanged(created)
-	server.prepare(created, fromClient, s.state.getSettingsHash(statement)).catalog = s.proxy.source.Catalog.GetRouting()
+	prepared := server.prepare(created, fromClient, s.state.getSettingsHash(statement))
+	prepared.catalog = s.proxy.source.Catalog.GetRouting()
 	return nil
 }
 
@@ -193,8 +194,8 @@ func (s *session) closeStatement(frame pgwire.Frame, name []byte) error {
 	return s.forward(frame, request{statement: closed})
 }
 
-// resolveStatement makes a statement usable on the session's server connection, and returns its entry there. That is nil
-// if the client's name applies. If the statement is not usable, the batch has failed.
+// resolveStatement makes a statement usable on the session's server connection, and returns its entry there. That is
+// nil if the client's name applies. If the statement is not usable, the batch has failed.
 func (s *session) resolveStatement(name []byte, acceptsAnyColumns bool) (_ *serverStatement, isUsable bool, err error) {
 	server := s.server
 	if unnamed := &s.statements.unnamed; len(name) == 0 && unnamed.text != nil && !server.hasUnnamedStatement {
@@ -207,8 +208,9 @@ func (s *session) resolveStatement(name []byte, acceptsAnyColumns bool) (_ *serv
 		return nil, true, nil
 	}
 	s.state.unshareIfSettingsChanged(statement)
-	// The columns of a `*` grow when `prepare` or a migration adds one to a table of the group. The server's error would
-	// fail the transaction, so a client that can take the new columns gets them, from a statement that is prepared again.
+	// The columns of a `*` grow when `prepare` or a migration adds one to a table of the group. The server's error
+	// would fail the transaction, so a client that can take the new columns gets them, from a statement that is
+	// prepared again.
 	mayGrow := acceptsAnyColumns && statement.query != nil && len(statement.query.Statements[0].Tables) > 0 &&
 		strings.Contains(statement.key.text, "*")
 	if prepared := server.statements.find(statement, server.getRenamedSchema()); prepared != nil &&

@@ -11,11 +11,12 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 )
 
 // DDL on the group runs on the source, in the client's transaction and with its role. The proxy reads the tables'
-// definition before and after it, and fails the transaction if the other tables could not follow. The reply to the commit
-// waits for a migration without a script.
+// definition before and after it, and fails the transaction if the other tables could not follow. The reply to the
+// commit waits for a migration without a script.
 
 // Migrator gives the other tables the changes that the source has committed.
 type Migrator interface {
@@ -46,6 +47,20 @@ const migrationFix = "docs/migrations.md has the changes that a split can follow
 var errConcurrentUniqueIndex = &route.Refusal{
 	Reason: "the proxy cannot tell whether a unique index that is built concurrently can hold across shards",
 	Fix:    "Run it with `tablesplit migrate`.",
+}
+
+var errRevoke = &route.Refusal{
+	Reason: "the REVOKE would not reach the shards that are cut over",
+	Fix:    "Run it with `tablesplit migrate`, or for a role's membership on each server.",
+}
+
+// revokesOnShards reports whether a statement may remove a privilege that the shards have a copy of.
+func (s *subject) revokesOnShards() bool {
+	if s.text == nil || s.text.Flags&sqltext.Revokes == 0 {
+		return false
+	}
+	names := s.text.Names
+	return s.plan.Kind == route.GroupDDL || slices.Contains(names, "schema") || !slices.Contains(names, "on")
 }
 
 // findUnsupportedChange returns what the other tables could not follow, or "". It does no I/O.
@@ -139,7 +154,8 @@ func (s *session) runDDL(found *subject) (err error) {
 		column, isOfMainTable := strings.CutPrefix(identity, s.proxy.options.Table+".")
 		return isOfMainTable && s.proxy.options.Migrator.WasDropped(column)
 	}
-	if change := findUnsupportedChange(transaction.definition, changed, routing.ownership.IsDivided, wasDropped); change != "" {
+	change := findUnsupportedChange(transaction.definition, changed, routing.ownership.IsDivided, wasDropped)
+	if change != "" {
 		return &route.Refusal{Reason: "the statement " + change + ", which the split cannot follow", Fix: migrationFix}
 	}
 	routing.hasChangedDefinition = true

@@ -13,8 +13,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 )
 
-// A client listens on the source, but a trigger of a co-located table notifies in a shard's database. So the proxy listens
-// there on each channel that a client has named, and passes the notifications on.
+// A client listens on the source, but a trigger of a co-located table notifies in a shard's database. So the proxy
+// listens there on each channel that a client has named, and passes the notifications on.
 
 const (
 	// subscriptionTimeout is how long a LISTEN waits for the shards' databases.
@@ -89,7 +89,8 @@ func (s *session) confirmChannels(channels []string) {
 		// A later LISTEN may be on its way.
 		return
 	}
-	ended := slices.DeleteFunc(listener.requested, func(channel string) bool { return slices.Contains(channels, channel) })
+	ended := slices.DeleteFunc(listener.requested,
+		func(channel string) bool { return slices.Contains(channels, channel) })
 	s.proxy.updateSubscriptions(s, ended, false)
 	// A routine can have run a LISTEN.
 	s.proxy.updateSubscriptions(s, channels, true)
@@ -105,7 +106,8 @@ func (p *Proxy) relayNotification(notification *pgconn.Notification) {
 		s.mutex.Lock()
 		listener := &s.routing.listener
 		listener.queue = append(listener.queue, notification)
-		if listener.queuedBytes += len(notification.Payload) + clientStatementOverheadBytes; listener.queuedBytes > maxQueuedNotificationBytes {
+		listener.queuedBytes += len(notification.Payload) + clientStatementOverheadBytes
+		if listener.queuedBytes > maxQueuedNotificationBytes {
 			s.fail(pgwire.NewError(pgwire.ProgramLimitExceeded,
 				"the session's unread notifications exceed the proxy's limit of %d bytes", maxQueuedNotificationBytes))
 		}

@@ -48,7 +48,8 @@ func (s *session) getCurrentSide() *side {
 	return cmp.Or(transaction.bound, transaction.undetermined, current, s.proxy.sourceSide)
 }
 
-// catchUpWithServer waits for the replies, and follows what the statements have done to the session and the transaction.
+// catchUpWithServer waits for the replies, and follows what the statements have done to the session and the
+// transaction.
 func (s *session) catchUpWithServer() error {
 	if err := s.awaitReplies(); err != nil {
 		return err
@@ -87,7 +88,8 @@ func (s *session) enterSide(target *side) error {
 	transaction := &s.routing.transaction
 	// Above read committed, the snapshot of a lookup or a Parse must not become the transaction's.
 	if server := s.server; server != nil && (server.database != target.database ||
-		s.isPart(server) && server.part.hasRun && !s.hasState(server) && !transaction.isFailed && s.hasSnapshotIsolation()) {
+		s.isPart(server) && server.part.hasRun && !s.hasState(server) && !transaction.isFailed &&
+			s.hasSnapshotIsolation()) {
 		if transaction.hasLostLog {
 			return errLostLog
 		}
@@ -119,7 +121,8 @@ func (s *session) enterSide(target *side) error {
 // takeServer is for a session without a server connection.
 func (s *session) takeServer(target *side) error {
 	d, parked := target.database, s.routing.parked
-	if index := slices.IndexFunc(parked, func(server *serverConnection) bool { return server.database == d }); index >= 0 {
+	index := slices.IndexFunc(parked, func(server *serverConnection) bool { return server.database == d })
+	if index >= 0 {
 		s.activate(parked[index])
 		return nil
 	}
@@ -185,7 +188,8 @@ func (s *session) describeDatabase(server *serverConnection) error {
 
 // activate makes a parked connection the server of a session that has none.
 func (s *session) activate(server *serverConnection) {
-	s.routing.parked = slices.DeleteFunc(s.routing.parked, func(parked *serverConnection) bool { return parked == server })
+	s.routing.parked = slices.DeleteFunc(s.routing.parked,
+		func(parked *serverConnection) bool { return parked == server })
 	server.hasUnnamedStatement = server.hasUnnamedStatement && s.routing.lastServer == server
 	s.server, s.routing.lastServer = server, server
 	s.changed.Broadcast()
@@ -269,82 +273,4 @@ func (s *session) sendLog() {
 		}
 	}
 	server.part.logCount = len(log)
-}
-
-// endTransaction follows the message that ends the transaction on the session's server connection. The other parts have
-// no writes, but their notifications and cursors take effect only by a commit.
-func (s *session) endTransaction(isCommit bool) error {
-	transaction := &s.routing.transaction
-	defer transaction.end()
-	if !s.hasOtherParts() {
-		return nil
-	}
-	if err := s.awaitReplies(); err != nil {
-		return err
-	}
-	isCommit, transaction.bound, transaction.undetermined = isCommit && !transaction.isFailed, nil, nil
-	transaction.unloggedSide = nil
-	wasSkipping := s.isSkipping()
-	for {
-		if s.server != nil {
-			s.server.part.hasState, s.server.part.mustRollBack = false, !isCommit
-		}
-		if err := s.leaveServer(); err != nil {
-			return err
-		}
-		index := slices.IndexFunc(s.routing.parked, s.isPart)
-		if index < 0 {
-			s.state.needsProbe, s.discardsUntilSync = false, wasSkipping
-			return nil
-		}
-		s.activate(s.routing.parked[index])
-		if isCommit {
-			s.sendLog()
-			if transaction.isExplicit {
-				s.server.sendQuery(forRouting, "COMMIT")
-			}
-			s.server.sendSync(forRouting)
-		}
-	}
-}
-
-const hasWrittenQuery = "SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"
-
-// determineBinding asks the undetermined side whether the transaction has written or locked rows there.
-func (s *session) determineBinding() error {
-	transaction := &s.routing.transaction
-	if _, err := s.runQuery(destination{side: transaction.undetermined}, hasWrittenQuery); err != nil {
-		return err
-	}
-	switch {
-	case s.routing.attempt.rowCount == 0:
-		transaction.undetermined = nil
-	case transaction.bound != nil:
-		return route.ErrTwoSides
-	default:
-		transaction.bindUndetermined()
-	}
-	return nil
-}
-
-// refuseInTransaction answers a message with refusal, on a connection that is in the client's transaction.
-func (s *session) refuseInTransaction(messageType byte, refusal error) error {
-	transaction := &s.routing.transaction
-	if s.server == nil && !transaction.isOpen() && !s.hasOtherParts() {
-		return s.reportLocally(messageType, refusal)
-	}
-	if !s.isPart(s.server) || s.server.part.logCount < len(transaction.log) {
-		if err := s.enterSide(s.getCurrentSide()); err != nil {
-			return err
-		}
-		// If the log fails here, so has the transaction.
-		s.sendLog()
-		if err := s.awaitReplies(); err != nil {
-			return err
-		}
-		if s.server.isSkipping {
-			s.server.sendSync(forRouting)
-		}
-	}
-	return s.refuse(messageType, refusal)
 }

@@ -13,8 +13,8 @@ const bufferCheckQuery = "SELECT WHERE pg_catalog.set_config('temp_buffers', '10
 	"pg_catalog.set_config('temp_buffers', '101', true)"
 
 // probeQuery returns a row for each setting to replay, in order, and a row with a NULL if the session has other state.
-// Such a row names a channel after a space. The last column marks an empty custom setting that no loaded extension defines.
-// $1 is the custom settings' names, $2 the startup's application_name and $3 the user.
+// Such a row names a channel after a space. The last column marks an empty custom setting that no loaded extension
+// defines. $1 is the custom settings' names, $2 the startup's application_name and $3 the user.
 //
 // Replaying a setting that needs a privilege could fail, as could temp_buffers, and idle_session_timeout needs a
 // backend of its own, so these count as other state. The startup's application_name is a setting of the session and

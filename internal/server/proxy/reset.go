@@ -129,7 +129,8 @@ func (s *session) sendReset() {
 	if !server.hasResetStatements {
 		server.output, server.hasResetStatements = append(server.output, resetPreparation...), true
 	}
-	// Listing the prepared statements can cost several point reads, so it is omitted where no code can have run PREPARE.
+	// Listing the prepared statements can cost several point reads, so it is omitted where no code can have run
+	// PREPARE.
 	deallocates := server.lastOwner != nil && (server.mayHaveRunPrepare || s.proxy.source.Catalog.HasHadDynamicCode())
 	server.mayHaveRunPrepare = false
 	if server.lastOwner != nil {

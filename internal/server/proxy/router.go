@@ -10,7 +10,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/source"
-	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/traffic"
 )
 
@@ -229,7 +228,8 @@ func (s *session) routeUnit(u *unit) error {
 // continuesOnServer reports whether a statement of a pipeline needs nothing that the replies before it could change.
 func (s *session) continuesOnServer(subject *subject) bool {
 	server, transaction := s.server, &s.routing.transaction
-	if server == nil || server.requests.getLength() == 0 || transaction.bound == nil || transaction.bound != server.side ||
+	if server == nil || server.requests.getLength() == 0 || transaction.bound == nil ||
+		transaction.bound != server.side ||
 		subject.side != nil || subject.text == nil || !subject.unit.has(bindStep) || !subject.unit.has(executeStep) ||
 		subject.hasNamedPortal || transaction.hasStaleSettings || transaction.unloggedSide != nil ||
 		s.planSubject(subject) != nil {
@@ -248,161 +248,4 @@ func (s *session) continuesOnServer(subject *subject) bool {
 	return isChecked(allShards) || len(keys) > 0 && !slices.ContainsFunc(keys, func(key string) bool {
 		return !isChecked(s.proxy.computeShard(key))
 	})
-}
-
-// runStatement sends a statement until a side takes it. A handoff makes it wait and begin again.
-func (s *session) runStatement(subject *subject) error {
-	var held hold
-	defer s.endHold(&held)
-	for {
-		err := s.tryStatement(subject)
-		if _, isRefusal := errors.AsType[*route.Refusal](err); isRefusal {
-			err = s.confirmRefusal(err)
-		}
-		if !errors.Is(err, errRetry) {
-			return err
-		}
-		if err := s.awaitRetry(&held, err); err != nil {
-			return err
-		}
-	}
-}
-
-// confirmRefusal returns errRetry if a refusal may come from an outdated ownership.
-func (s *session) confirmRefusal(refusal error) error {
-	current, err := s.readOwnership()
-	switch {
-	case err != nil:
-		return err
-	case current != s.routing.ownership:
-		return errRetry
-	case errors.Is(refusal, route.ErrTwoSides) && s.routing.transaction.wasBoundUndivided &&
-		s.hasSnapshotIsolation():
-		return errBoundBeforeCutover
-	default:
-		return refusal
-	}
-}
-
-func (s *session) hasOwnershipChanged() bool {
-	last, _ := s.proxy.source.Ownership.GetLast()
-	return last != s.routing.ownership
-}
-
-func (s *session) newDecider() decider {
-	transaction := &s.routing.transaction
-	return decider{
-		ownership: s.routing.ownership, source: s.proxy.sourceSide, shards: s.proxy.shardSides, bound: transaction.bound,
-		hasSnapshot: s.hasSnapshotIsolation(), hasWrittenReference: transaction.hasWrittenReference,
-		staysOnSource: transaction.hasLostLog && transaction.bound == s.proxy.sourceSide,
-	}
-}
-
-func (s *session) tryStatement(subject *subject) (err error) {
-	routing, plan := &s.routing, subject.plan
-	routing.ownership, _ = s.proxy.source.Ownership.GetLast()
-	// A side check shows that a divided ownership is outdated. Nothing would show it for a read of the source.
-	usesGroup := plan.Kind != route.Source && plan.Kind != route.Tableless && subject.side == nil
-	// An implicit transaction has no savepoint that would let it outlast a failed check.
-	isFragile := usesGroup && !routing.transaction.isExplicit && routing.transaction.bound == s.proxy.sourceSide
-	if isFragile || !routing.ownership.IsDivided && (usesGroup || s.hasSnapshotIsolation()) {
-		if routing.ownership, err = s.readOwnership(); err != nil {
-			return err
-		}
-	}
-	if plan.Kind == route.GroupDDL && subject.side == nil && isSplit(routing.ownership) {
-		return s.runDDL(subject)
-	}
-	if routing.ownership.IsDivided {
-		return s.tryDivided(subject)
-	}
-	if subject.side != nil && !subject.side.isSource() {
-		return s.sendUnit(subject, destination{side: subject.side})
-	}
-	if usesGroup && !routing.ownership.IsConfirmed {
-		return errRetry
-	}
-	if subject.side != nil {
-		return s.sendUnit(subject, destination{side: subject.side, binds: s.hasSnapshotIsolation()})
-	}
-	return s.sendUnit(subject, s.newDecider().chooseUndivided(plan))
-}
-
-// tryDivided applies while some shard is cut over.
-func (s *session) tryDivided(subject *subject) error {
-	transaction, plan := &s.routing.transaction, subject.plan
-	if subject.side != nil {
-		// COPY and CALL take their snapshot only when they are executed.
-		return s.sendUnit(subject, destination{side: subject.side, awaitsTotal: subject.predatesCutover})
-	}
-	switch {
-	case plan.Kind == route.Execute && subject.unit.runsStatement():
-		if err := s.followExecute(subject); err != nil {
-			return err
-		}
-		plan = subject.plan
-	case subject.text != nil && subject.text.Flags&sqltext.Deallocates != 0:
-		return s.sendUnit(subject, destination{side: s.proxy.sourceSide})
-	}
-	switch {
-	case plan.Kind == route.Cursor:
-		return s.sendUnit(subject, destination{
-			side: cmp.Or(transaction.cursors[plan.Name], s.proxy.sourceSide), binds: plan.Has(changesShard),
-		})
-	case subject.readsSequenceValue() && s.routing.lastWriteSide != nil:
-		return s.sendUnit(subject, destination{side: s.routing.lastWriteSide})
-	case plan.Kind == route.Tableless || plan.Kind == route.Setting:
-		return s.sendUnit(subject, destination{side: s.getCurrentSide()})
-	}
-	if transaction.undetermined != nil && (!transaction.undetermined.isSource() || plan.Kind != route.Source) {
-		if err := s.determineBinding(); err != nil {
-			return err
-		}
-	}
-	chosen, err := s.chooseDestination(subject)
-	if err != nil || chosen.side == nil {
-		return err
-	}
-	return s.sendUnit(subject, chosen)
-}
-
-// chooseDestination returns no side if a hint was right, and the statement has therefore run.
-func (s *session) chooseDestination(subject *subject) (destination, error) {
-	plan, d := subject.plan, s.newDecider()
-	if plan.Has(route.AcceptsNamedKey) {
-		if shard, isNamed, err := s.findNamedShard(subject); err != nil || isNamed {
-			return chooseUnlessFailed(d, plan, shard, err)
-		}
-	}
-	switch {
-	case plan.Kind == route.Source || plan.Kind == route.Prepare:
-		return d.chooseSource(plan)
-	case plan.Kind == route.Refused:
-		return destination{}, plan.Refusal
-	case plan.Kind != route.Keyed && plan.Kind != route.Lookup, subject.outlastsTransaction():
-		return d.chooseTotal(plan)
-	}
-	if err := s.resolveKeys(subject); err != nil {
-		if _, isRefusal := errors.AsType[*route.Refusal](err); !isRefusal || plan.Has(changesShard) {
-			return destination{}, err
-		}
-		return d.chooseTotal(plan)
-	}
-	switch {
-	case len(s.routing.target.Lookups) > 0:
-		return s.chooseByLookup(subject, d)
-	case len(s.routing.shards) > 0:
-		return d.chooseShards(plan, s.routing.shards)
-	case plan.Has(route.GeneratesKey):
-		return s.chooseForNewKey(subject, d)
-	default:
-		return d.chooseAny(plan, s.routing.lastShard)
-	}
-}
-
-func chooseUnlessFailed(d decider, plan *route.Plan, shard int, err error) (destination, error) {
-	if err != nil {
-		return destination{}, err
-	}
-	return d.chooseShards(plan, []int{shard})
 }

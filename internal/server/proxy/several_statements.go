@@ -28,7 +28,8 @@ func (s *session) planSeveralStatements(found *subject) {
 			merged.Kind = route.CrossShardRead
 		}
 	}
-	usesShard := s.hasOtherParts() || !s.getCurrentSide().isSource() && (s.hasState(s.server) || s.routing.transaction.isFailed)
+	usesShard := s.hasOtherParts() ||
+		!s.getCurrentSide().isSource() && (s.hasState(s.server) || s.routing.transaction.isFailed)
 	needsRoute := merged.Kind == route.GroupDDL || hasRoute && (ownership.HasFence || ownership.IsDivided)
 	// In the extended protocol, the data of a COPY would have to come between the statements.
 	found.plan, found.isSplit = &merged, (usesShard || needsRoute) && found.text.Flags&sqltext.MayCopy == 0
@@ -83,7 +84,8 @@ func (s *session) followStatement(statement route.Statement) {
 		transaction.end()
 	case isLogged(statement.Plan) || statement.Kind == route.Transaction:
 		s.recordControl(logEntry{plan: statement.Plan, text: statement.GetText()})
-	case statement.Has(changesShard|route.WritesSource) || s.hasSnapshotIsolation() && statement.Kind != route.Tableless:
+	case statement.Has(changesShard|route.WritesSource) ||
+		s.hasSnapshotIsolation() && statement.Kind != route.Tableless:
 		transaction.bound, transaction.undetermined = s.proxy.sourceSide, nil
 		transaction.hasWrittenReference = transaction.hasWrittenReference || statement.Has(route.WritesReference)
 	case transaction.bound == nil:

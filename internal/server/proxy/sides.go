@@ -69,7 +69,8 @@ func (s *side) buildCheckQuery(shard int) string {
 	if shard == allShards {
 		argument, routing = s.metadata+".all_shards()", ""
 	}
-	return fmt.Sprintf("SELECT WHERE CASE WHEN %[1]s.is_known_open(%[2]s) THEN false ELSE NOT %[1]s.check_shard(%[2]s) END%[3]s",
+	return fmt.Sprintf(
+		"SELECT WHERE CASE WHEN %[1]s.is_known_open(%[2]s) THEN false ELSE NOT %[1]s.check_shard(%[2]s) END%[3]s",
 		s.metadata, argument, routing)
 }
 

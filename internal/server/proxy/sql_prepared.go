@@ -9,8 +9,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 )
 
-// A statement of SQL's PREPARE is on the session's pinned connection to the source, which alone knows whether it exists.
-// A shard gets it as a statement of the protocol with the same name, just before the client's EXECUTE.
+// A statement of SQL's PREPARE is on the session's pinned connection to the source, which alone knows whether it
+// exists. A shard gets it as a statement of the protocol with the same name, just before the client's EXECUTE.
 
 const preparedQuery = `SELECT statement, pg_catalog.array_to_string(parameter_types::pg_catalog.oid[], ' ')
 	FROM pg_catalog.pg_prepared_statements WHERE name = $1 AND from_sql`
@@ -31,7 +31,8 @@ func (s *session) followExecute(found *subject) error {
 		return err
 	}
 	// The text is that of the whole Query.
-	statements := s.proxy.planner.PlanText(s.proxy.source.Catalog.GetRouting(), s.getEnvironment(), values[0]).Statements
+	catalog := s.proxy.source.Catalog.GetRouting()
+	statements := s.proxy.planner.PlanText(catalog, s.getEnvironment(), values[0]).Statements
 	statements = slices.DeleteFunc(slices.Clone(statements), func(candidate route.Statement) bool {
 		return candidate.Kind != route.Prepare || candidate.Name != name
 	})

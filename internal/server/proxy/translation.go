@@ -152,8 +152,8 @@ func (c *serverConnection) translateRow(body []byte) {
 	}
 }
 
-// appendSourceError appends an ErrorResponse of a shard's schema as the source would have sent it. It omits the position,
-// which is in the rewritten text.
+// appendSourceError appends an ErrorResponse of a shard's schema as the source would have sent it. It omits the
+// position, which is in the rewritten text.
 func appendSourceError(output []byte, frame pgwire.Frame, shardSchema, sourceSchema string) []byte {
 	const positionField, schemaField, messageField = 'P', 's', 'M'
 	var body []byte

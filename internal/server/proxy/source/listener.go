@@ -45,7 +45,8 @@ func (l *Listener) SetChannels(channels []string) {
 		return
 	}
 	l.channels = channels
-	l.confirmed = slices.DeleteFunc(slices.Clone(l.confirmed), func(old string) bool { return !slices.Contains(channels, old) })
+	l.confirmed = slices.DeleteFunc(slices.Clone(l.confirmed),
+		func(old string) bool { return !slices.Contains(channels, old) })
 	l.interrupt()
 	if !l.isRunning {
 		l.isRunning = true

@@ -159,6 +159,8 @@ func (c *classifier) readCommand(command token, l lexer, depth int) {
 		if l.readToken().kind == stringLiteral {
 			flags |= PinsSession
 		}
+	case "revoke":
+		flags |= Revokes
 	case "copy":
 		flags |= MayCopy | MayWrite
 	case "create", "alter", "drop":

@@ -27,6 +27,8 @@ const (
 	MayNameCurrentTime
 	// ChangesLiteralSettings means that the text can change one of LiteralSettings, if only for its transaction.
 	ChangesLiteralSettings
+	// Revokes means that the text has a REVOKE.
+	Revokes
 )
 
 // Effects is what running a text may do to its session.

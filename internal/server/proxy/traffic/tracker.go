@@ -173,7 +173,8 @@ func (t *Tracker) sampleAssignedParents(fingerprint uint64) {
 	if len(target.AssignedParents) == 0 {
 		return
 	}
-	if keys := t.recorder.sampleKeys(fingerprint, t.transaction.lastTime, target.Lookups, target.AssignedParents); keys != nil {
+	keys := t.recorder.sampleKeys(fingerprint, t.transaction.lastTime, target.Lookups, target.AssignedParents)
+	if keys != nil {
 		target.Keys, target.Lookups, target.AssignedKeys = append(target.Keys, keys[0]...), nil, keys[1]
 	}
 }
