@@ -289,14 +289,15 @@ func TestRoutingRules(t *testing.T) {
 		client.run("SELECT sum(weight) FROM shipments => 2")
 	})
 	runCase("a shard in an older epoch is not used", func(client sqlClient) {
-		// As after a restore, the shard's connections end, and it is the write side of an earlier epoch.
+		// As after a restore, the shard's connections end, and it shows an earlier epoch. Its reader must not see that.
 		restored := c.shards.GetURL("shards_1")
-		update := "UPDATE " + pgroute.GetMetadataSchema("shard_1", "shipments") + ".ownership SET epoch = epoch "
-		runSQL(client.T, restored, update+"- 2")
+		const view = "CREATE OR REPLACE VIEW %[1]s.route AS SELECT shard, epoch - %[2]d AS epoch, is_owner FROM %[1]s.ownership"
+		metadata := pgroute.GetMetadataSchema("shard_1", "shipments")
+		runSQL(client.T, restored, fmt.Sprintf(view, metadata, 2))
 		runSQL(client.T, restored, "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'application'")
 		client.requireWait("SELECT count(*) FROM shipments WHERE account_id = {a}")
 		client.requireWait("UPDATE shipments SET weight = 1 WHERE account_id = {a}")
-		runSQL(client.T, restored, update+"+ 2")
+		runSQL(client.T, restored, fmt.Sprintf(view, metadata, 0))
 		client.run("SELECT count(*), sum(weight) FROM shipments WHERE account_id = {a} => 4 0")
 	})
 	runCase("a proxy that has missed the rollback and the abort", func(client sqlClient) {
