@@ -68,9 +68,15 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [opaque-etags.md](opaque-etags.md) | ETags instead of unordered versions (R23) |
 | [database-identity.md](database-identity.md) | Which database is a store's |
 | [sequence-blocks.md](sequence-blocks.md) | Sequence values after a restore |
-| [proxy.md](proxy.md) | The proxy as a pooler, and where routing goes |
+| [one-slot-per-database.md](one-slot-per-database.md) | One slot, one poll and one catch-up for each database (R21, R26) |
+| [sink-batch-cost.md](sink-batch-cost.md) | The cost of a sink's batch: one version for it, and two round trips |
+| [table-groups.md](table-groups.md) | Table groups: keys, the cost of 20 tables, and reference tables (R24) |
+| [prepare.md](prepare.md) | Derived shard keys, and one shard key per foreign key |
+| [proxy.md](proxy.md) | The proxy as a pooler |
+| [proxy-routing.md](proxy-routing.md) | The router, the side check, lookups and DDL (R25) |
+| [query-planner.md](query-planner.md) | Proving that a statement needs one shard, and `queries` |
 | [postgresql-speed.md](postgresql-speed.md) | What a split costs PostgreSQL |
-| [cutover-collapse.md](cutover-collapse.md) | Why the cycle collapses at 10,000 writes/s |
+| [cutover-collapse.md](cutover-collapse.md) | Why the cycle collapsed at 10,000 writes/s, its roofline, and the rollback under overload |
 | [partitions.md](partitions.md) | Partitioned tables and deferrable keys |
 | [held-rows.md](held-rows.md) | Rows that violate a sink's constraints |
 | [lost-commits.md](lost-commits.md) | PostgreSQL servers that come back without their last commits |
@@ -89,6 +95,8 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [copy-speed.md](copy-speed.md) | From start to ready: hops, stages and placement |
 | [priority.md](priority.md) | Keeping the copy out of the write latency |
 | [admission.md](admission.md) | Admission at each node |
+| [core-budget.md](core-budget.md) | A budget of cores for bulk work |
+| [aligned-rounds.md](aligned-rounds.md) | Rounds of replication at common instants |
 | [overload.md](overload.md) | Why overload fed itself |
 | [replication-cpu.md](replication-cpu.md) | The CPU cost of replication |
 | [long-runs.md](long-runs.md) | Steady load and a cold cache |
