@@ -33,6 +33,10 @@ It stores no progress. A repeated run reads the filled part again, which is chea
 A deferred trigger checks it from the first cutover on. It is always deferred, because an application may change a
 parent's key before its children's. The scan of the old rows follows the triggers' creation, so no row escapes both.
 
+The independent test found two ways around the trigger: a correction, which runs as a replica, and a parent that is
+deleted and inserted again under a deferred key. The scan at first ran within the handoff's minute, and for each `status`,
+so a large table could never have been cut over. It now precedes the handoff, for as long as the operator waits.
+
 ## Triggers where shards are schemas
 
 The proxy qualifies table names and sets no `search_path`, so a shared trigger function would write the total table.
@@ -59,3 +63,14 @@ With 20 tables and 64 schemas in one database, on 3 cores of a busy machine:
 - Every shard ended its load under that lock, and the waiters timed out. A phase that changes only its own schema now
   shares it. The gain of this change was not measured.
 - Rehearsing all 64 shards in `check` repeats one result, so a database rehearses one.
+
+## A schema that we did not write
+
+`db/structure.sql` of getlago/lago-api, at 6ed8493970, has 185 tables. From `invoices`, `check` proposed 166 co-located
+and 2 reference tables, named 18 unique indexes as the only loss, and asked for one `NOT NULL`. `prepare` completed three
+tables. With 1,704 generated rows, 2 shards and no load, it passed the copy, cutover, verify and rollback. On 3 cores that
+lost half their time to the host, the stall was 557 ms, but `start`, the copy and `cutover` each took over 2 minutes. The
+first cutover ran out of the handoff's minute, which now grows with the tables and the shards.
+
+A handoff of 20 tables and 64 shards is not measured: on those cores the copy did not end, because reading a store's
+definitions outlasted the callers' deadlines. With 4 shards and no load the stall was 62 ms.

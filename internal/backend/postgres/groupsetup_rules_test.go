@@ -194,3 +194,19 @@ func TestCorrectedShardKeyIsCheckedAgainstTheOtherParent(t *testing.T) {
 	s.exec(s.source, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; "+buildEarlyChildren(-1, 7))
 	s.assertDerivedKeys(s.source)
 }
+
+func TestParentThatIsInsertedAgainKeepsNoChildOfAnotherShardKey(t *testing.T) {
+	s := newOrderSplit(t, strings.ReplaceAll(itemsSetup, "REFERENCES orders ON DELETE CASCADE", "REFERENCES orders"), itemsGroup)
+	s.addShardKeys()
+	const reinsert = "DELETE FROM orders WHERE id = %d; INSERT INTO orders (id, account_id) VALUES (%[1]d, 10); "
+	s.exec(s.source, "DELETE FROM payments WHERE order_id <= 3; "+fmt.Sprintf(reinsert, 1))
+	s.assertDerivedKeys(s.source)
+	s.install()
+	requireNoError(t, s.total.PrepareCutover(s.ctx, handoff.Request{}))
+	s.exec(s.source, fmt.Sprintf(reinsert, 2))
+	s.assertDerivedKeys(s.source)
+	s.assertSQLState(s.source, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; "+fmt.Sprintf(reinsert, 3), "TS003")
+	s.assertSQLState(s.source, "UPDATE orders SET id = -3 WHERE id = 3; INSERT INTO orders (id, account_id) VALUES (3, 10)", "23503")
+	s.assertSQLState(s.source, fmt.Sprintf(reinsert, 4), "23503")
+	s.exec(s.source, fmt.Sprintf(reinsert, 4)+"UPDATE payments SET payer_id = 10 WHERE order_id = 4")
+}

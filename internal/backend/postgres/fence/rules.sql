@@ -43,10 +43,11 @@ CREATE OR REPLACE FUNCTION {meta}.build_key_checks(checked regclass) RETURNS tex
       (SELECT string_agg(format('NEW.%I', column_name), ', ') FROM unnest(parent_columns) column_name),
       format('RAISE foreign_key_violation USING MESSAGE = %L, CONSTRAINT = %L, TABLE = TG_TABLE_NAME, SCHEMA = TG_TABLE_SCHEMA;',
         format('foreign key "%s" of table %s joins rows with different shard keys', name, child_relation), name),
-      (EXISTS (SELECT FROM pg_trigger WHERE tgrelid = checked AND tgname = '~fill_shard_key'))::text),
+      (EXISTS (SELECT FROM pg_trigger WHERE tgrelid = checked AND tgname = '~fill_shard_key'))::text,
+      (SELECT string_agg(format('OLD.%I', column_name), ', ') FROM unnest(parent_columns) column_name)),
     E'\n' ORDER BY child_relation, name, template)
   FROM {meta}.list_foreign_keys(), LATERAL (
-    SELECT 'IF TG_OP = ''INSERT'' OR NOT record_image_eq(ROW(%6$s), ROW(%7$s)) THEN
+    SELECT 'IF TG_OP = ''INSERT'' OR TG_OP = ''UPDATE'' AND NOT record_image_eq(ROW(%6$s), ROW(%7$s)) THEN
       IF EXISTS (SELECT FROM (SELECT NEW.*) child JOIN %2$s parent ON %3$s WHERE parent.%5$I <> NEW.%4$I) THEN
         IF EXISTS (SELECT FROM (SELECT NEW.*) child JOIN %2$s parent ON %3$s
           WHERE EXISTS (SELECT FROM %1$s child WHERE %3$s AND child.%4$I <> parent.%5$I)) THEN %10$s END IF;
@@ -55,6 +56,16 @@ CREATE OR REPLACE FUNCTION {meta}.build_key_checks(checked regclass) RETURNS tex
     UNION ALL SELECT 'IF OLD.%5$I <> NEW.%5$I AND current_setting(''transaction_isolation'') <> ''read committed''
       AND (%11$s AND current_setting(''tablesplit.has_stale_shard_keys'', true) = ''on'') IS NOT TRUE THEN
       RAISE ''after a cutover, the shard key of a parent can change only under READ COMMITTED'' USING ERRCODE = ''TS003'';
+    END IF;' WHERE parent_root = checked AND NOT {is_shard}
+    -- Under a deferred key, another row can take over the children of one that is deleted or gets another id.
+    UNION ALL SELECT 'IF TG_OP = ''DELETE'' OR TG_OP = ''UPDATE'' AND NOT record_image_eq(ROW(%12$s), ROW(%9$s)) THEN
+      IF EXISTS (SELECT FROM %2$s parent WHERE (%8$s) = (%12$s) AND parent.%5$I <> OLD.%5$I) THEN
+        IF current_setting(''transaction_isolation'') <> ''read committed'' THEN
+          RAISE ''after a cutover, the shard key of a parent can change only under READ COMMITTED'' USING ERRCODE = ''TS003'';
+        ELSIF EXISTS (SELECT FROM %2$s parent JOIN %1$s child ON %3$s WHERE (%8$s) = (%12$s) AND child.%4$I <> parent.%5$I) THEN
+          %10$s
+        END IF;
+      END IF;
     END IF;' WHERE parent_root = checked AND NOT {is_shard}
     UNION ALL SELECT 'IF OLD.%5$I <> NEW.%5$I THEN
       PERFORM FROM %2$s parent WHERE (%8$s) = (%9$s) FOR UPDATE;
@@ -138,10 +149,11 @@ BEGIN
   IF checks IS NOT NULL AND 'tablesplit_same_shard_key' <> ALL(trigger_names) THEN
     PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE', target);
     -- A correction by the triggers of `prepare` runs as a replica, and can break the row's other foreign keys.
-    EXECUTE format('CREATE CONSTRAINT TRIGGER tablesplit_same_shard_key AFTER INSERT OR UPDATE ON %s
+    EXECUTE format('CREATE CONSTRAINT TRIGGER tablesplit_same_shard_key AFTER INSERT OR UPDATE %3$s ON %1$s
       INITIALLY DEFERRED FOR EACH ROW WHEN (current_setting(''session_replication_role'') <> ''replica''
-        OR current_setting(''tablesplit.corrects_shard_keys'', true) = ''on'') EXECUTE FUNCTION %s();
-      ALTER TABLE %1$s ENABLE ALWAYS TRIGGER tablesplit_same_shard_key', target, function_name);
+        OR current_setting(''tablesplit.corrects_shard_keys'', true) = ''on'') EXECUTE FUNCTION %2$s();
+      ALTER TABLE %1$s ENABLE ALWAYS TRIGGER tablesplit_same_shard_key',
+      target, function_name, CASE WHEN NOT {is_shard} THEN 'OR DELETE' END);
   END IF;
   IF target IN (SELECT root FROM {meta}.list_key_generators()) AND '!tablesplit_draw_key' <> ALL(trigger_names) THEN
     PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE', target);

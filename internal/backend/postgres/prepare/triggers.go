@@ -66,7 +66,7 @@ DECLARE
 BEGIN
   IF TG_WHEN = 'BEFORE' THEN
     ` + markStaleKeys + `
-    RETURN NEW;
+    RETURN coalesce(NEW, OLD);
   ELSIF TG_OP = 'INSERT' OR OLD.%[1]s <> NEW.%[1]s THEN
     PERFORM FROM %[2]s parent WHERE %[3]s FOR UPDATE;
   END IF;
@@ -149,6 +149,8 @@ func buildParentTriggers(parent pgddl.GroupTable, active []Derivation) string {
 	template := `CREATE OR REPLACE TRIGGER "~pass_inserted_shard_key" AFTER INSERT ON %[1]s FOR EACH ROW WHEN (%[3]s) %[4]s;
 		CREATE OR REPLACE TRIGGER "~pass_updated_shard_key" AFTER UPDATE ON %[1]s FOR EACH ROW
 			WHEN (OLD.%[2]s <> NEW.%[2]s OR %[3]s) %[4]s`
+	// Under a deferred foreign key, the children of a deleted row remain if another row takes its id.
+	template += `; CREATE OR REPLACE TRIGGER "~mark_deleted_shard_key" BEFORE DELETE ON %[1]s FOR EACH ROW %[4]s`
 	if parent.PartitionKey != "" {
 		// A row that moves to another partition fires only the trigger for inserts.
 		template += `; CREATE OR REPLACE TRIGGER "~mark_shard_key" BEFORE UPDATE ON %[1]s FOR EACH ROW
