@@ -74,6 +74,10 @@ only if some WAL is not flushed, because an asynchronous commit is visible befor
 with changes before that LSN end their page and their batch. Each such batch delays the next catch-up by 1 ms, up to
 70 ms, or continuous reads would leave a few rows for each commit. That constant was not tuned.
 
+A quiet log ends no page, so at first a read passed an altered publication or a rewritten table until the heartbeat
+noticed it. The statement now also sums the catalog rows of partitions and published tables, and a change of that sum
+makes each log check its table first.
+
 Through the proxy, a read that follows a write took 34 ms at the median on the idle cluster, and 40 ms beside 1,500
 writes/s (300 ms at p90), with `fsync` off. None of the 200 was stale. The target of 20 ms is not shown.
 

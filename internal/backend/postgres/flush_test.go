@@ -13,7 +13,7 @@ import (
 
 // catchUpTotal repeats a catch-up that has failed, as the proxy does.
 func (s *split) catchUpTotal(ctx context.Context, shard int) (err error) {
-	for ctx.Err() == nil {
+	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		if _, _, err = s.readers[change.LogID(shard)].CatchUpTotal(ctx, time.Now()); err == nil {
 			return nil
 		}
@@ -52,12 +52,22 @@ func TestCatchUpHasEveryEarlierCommit(t *testing.T) {
 }
 
 func TestCatchUpDoesNotPassAHaltedLog(t *testing.T) {
-	s := startSharedSlotSplit(t)
-	s.exec(s.shards[0], "SET LOCAL tablesplit.writer = on; TRUNCATE shipments")
-	requireNoError(t, s.catchUpTotal(s.ctx, 1))
-	ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
-	defer cancel()
-	if err := s.catchUpTotal(ctx, 0); err == nil {
-		t.Fatal("the catch-up succeeded, although the total table has rows that were truncated")
+	for name, statement := range map[string]string{
+		"truncation": "SET LOCAL tablesplit.writer = on; TRUNCATE shipments",
+		// The log has nothing of the other two.
+		"publication": "ALTER PUBLICATION " + getShardMetadata(0) + " DROP TABLE shipments; UPDATE shipments SET note = 'new'",
+		"rewrite":     "ALTER TABLE shipments ALTER note TYPE text USING upper(note)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSharedSlotSplit(t)
+			requireNoError(t, s.catchUpTotal(s.ctx, 0))
+			s.exec(s.shards[0], statement)
+			ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
+			defer cancel()
+			if err := s.catchUpTotal(ctx, 0); err == nil {
+				t.Fatal("the catch-up succeeded, although the total table has the rows from before the statement")
+			}
+			requireNoError(t, s.catchUpTotal(s.ctx, 1))
+		})
 	}
 }

@@ -20,7 +20,23 @@ const flushPollInterval = 10 * time.Millisecond
 // asynchronous commit is visible before that, so it commits a message if there is any other.
 const selectBarrier = `SELECT CASE WHEN pg_current_wal_insert_lsn() <= flush_lsn THEN flush_lsn
 		ELSE pg_logical_emit_message(true, 'tablesplit_barrier', '') END::text,
-	set_config('synchronous_commit', 'local', true), ` + serverStartColumn + ` FROM pg_current_wal_flush_lsn() flush_lsn`
+	set_config('synchronous_commit', 'local', true), ` + serverStartColumn + `, ` + storageVersionColumn + `
+	FROM pg_current_wal_flush_lsn() flush_lsn`
+
+// storageVersionColumn changes with the DDL that can change a database's rows without its logs having them: that of
+// partitions and publications, and a rewrite of a published table.
+const storageVersionColumn = `concat_ws(' ',
+	(SELECT count(*) || ' ' || sum(i.xmin::text::int8 + relfilenode::int8) FROM pg_inherits i
+		JOIN pg_class ON oid = inhrelid WHERE relkind IN ('r', 'p') AND relpersistence <> 't'),
+	(SELECT count(*) || ' ' || sum(xmin::text::int8) FROM pg_publication),
+	(SELECT count(*) || ' ' || sum(r.xmin::text::int8 + relfilenode::int8) FROM pg_publication_rel r
+		JOIN pg_class c ON c.oid = prrelid))`
+
+// barrier is the result of selectBarrier.
+type barrier struct {
+	lsn            pglogrepl.LSN
+	storageVersion string
+}
 
 var errSessionEnded = errors.New("the session has ended")
 
@@ -61,7 +77,7 @@ func (p *recordPosition) addPage(page *change.Page) {
 func (l *LogTailer) FlushTail(ctx context.Context, commitTime time.Time) (position uint64, err error) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, flushPollInterval) {
 		if session := l.session.Load(); session != nil {
-			position, err := session.multiplexer.flushFeed(ctx, session.feed, commitTime)
+			position, err := session.flushCommits(ctx, commitTime)
 			if !errors.Is(err, errSessionEnded) {
 				return position, err
 			}
@@ -75,13 +91,35 @@ func (l *LogTailer) FlushTail(ctx context.Context, commitTime time.Time) (positi
 	return 0, ctx.Err()
 }
 
-func (m *multiplexer) flushFeed(ctx context.Context, feed *logFeed, commitTime time.Time) (position uint64, err error) {
-	barrierLSN, err := m.barriers.GetResult(ctx, commitTime, m.passBarrier)
+func (t *tailSession) flushCommits(ctx context.Context, commitTime time.Time) (position uint64, err error) {
+	m := t.multiplexer
+	passed, err := m.barriers.GetResult(ctx, commitTime, m.passBarrier)
 	if m.lifetime.Err() != nil {
 		return 0, errSessionEnded
 	} else if err != nil {
 		return 0, err
 	}
+	// The heartbeat would notice such DDL only seconds later.
+	if passed.storageVersion != *t.storageVersion.Load() {
+		if err := t.tailer.Alterations.CheckDescription(ctx); err != nil {
+			return 0, err
+		}
+		if err := t.progress.requireCurrent(ctx); err != nil {
+			return 0, err
+		}
+		t.storageVersion.Store(&passed.storageVersion)
+	}
+	return m.flushFeed(ctx, t.feed, passed.lsn)
+}
+
+func (l *LogTailer) readStorageVersion(ctx context.Context) (version string, err error) {
+	err = l.Slot.getHead().Connect(ctx, func(connection *pgx.Conn) error {
+		return connection.QueryRow(ctx, "SELECT "+storageVersionColumn).Scan(&version)
+	})
+	return version, err
+}
+
+func (m *multiplexer) flushFeed(ctx context.Context, feed *logFeed, barrierLSN pglogrepl.LSN) (uint64, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for flush := &feed.flush; feed.isSubscribed && feed.err == nil; {
@@ -109,33 +147,33 @@ func (m *multiplexer) flushFeed(ctx context.Context, feed *logFeed, commitTime t
 
 // passBarrier returns an LSN that follows every commit from before the call, once the main sender has routed them.
 // If that takes long, it returns earlier, and each feed is then waited for by itself.
-func (m *multiplexer) passBarrier() (barrierLSN pglogrepl.LSN, err error) {
+func (m *multiplexer) passBarrier() (result barrier, err error) {
 	ctx, cancel := context.WithTimeout(m.lifetime, conn.LostHostTimeout)
 	defer cancel()
 	m.hasBarrier.Store(true)
 	defer m.hasBarrier.Store(false)
 	var serverStart string
 	err = m.connect(ctx, func(connection *pgx.Conn) error {
-		return connection.QueryRow(ctx, selectBarrier).Scan(&barrierLSN, nil, &serverStart)
+		return connection.QueryRow(ctx, selectBarrier).Scan(&result.lsn, nil, &serverStart, &result.storageVersion)
 	})
 	if err != nil {
-		return 0, err
+		return result, err
 	} else if serverStart != m.format.serverStart {
-		return 0, m.newRestartError()
+		return result, m.newRestartError()
 	}
 	passed := wait.NewSignal()
 	m.mutex.Lock()
 	sender := m.main
-	isPending := sender != nil && sender.completeLSN < barrierLSN
+	isPending := sender != nil && sender.completeLSN < result.lsn
 	if isPending {
-		sender.barrierLSN, sender.barrierPassed = barrierLSN, passed
+		sender.barrierLSN, sender.barrierPassed = result.lsn, passed
 	}
 	m.mutex.Unlock()
 	if isPending {
 		sender.endPause()
 		passed.WaitAtMost(ctx, heartbeatInterval)
 	}
-	return barrierLSN, nil
+	return result, nil
 }
 
 // reportDelivery records that the session of feed has delivered every commit before lsn.

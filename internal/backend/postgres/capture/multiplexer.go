@@ -56,7 +56,7 @@ type multiplexer struct {
 	replayNeeded wait.Signal
 	// needsConfirmation is set when a log's start_lsn has moved.
 	needsConfirmation atomic.Bool
-	barriers          wait.SharedCall[pglogrepl.LSN]
+	barriers          wait.SharedCall[barrier]
 	// hasBarrier keeps the main sender from pausing.
 	hasBarrier atomic.Bool
 

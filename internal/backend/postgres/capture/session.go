@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -31,6 +32,8 @@ type tailSession struct {
 	feed        *logFeed
 	// relations has the last definition of each relation that the decoder has had.
 	relations map[uint32]*relationMessage
+	// storageVersion is a result of storageVersionColumn from before a CheckDescription that passed.
+	storageVersion atomic.Pointer[string]
 	// completeLSN follows every commit that the decoder has had.
 	completeLSN pglogrepl.LSN
 	// lastRecord is at least the position of the last record that a sink can lack.

@@ -73,6 +73,10 @@ func (l *LogTailer) Tail(ctx context.Context, after uint64, receive func(change.
 
 func (l *LogTailer) tailSlot(ctx context.Context, delivered *atomic.Uint64, receive func(change.Page) error) error {
 	s := l.Store
+	storageVersion, err := l.readStorageVersion(ctx)
+	if err != nil {
+		return err
+	}
 	if err := l.Alterations.CheckDescription(ctx); err != nil {
 		return err
 	}
@@ -100,6 +104,7 @@ func (l *LogTailer) tailSlot(ctx context.Context, delivered *atomic.Uint64, rece
 	if err != nil {
 		return errors.Join(err, group.Wait())
 	}
+	session.storageVersion.Store(&storageVersion)
 	group.Go(func() error { return session.run(ctx) })
 	group.Go(func() error { return session.progress.answerProbes(ctx) })
 	group.Go(func() error { return l.pollServer(ctx, session) })
