@@ -57,7 +57,7 @@ class Account < ActiveRecord::Base
   validates :name, uniqueness: true
 end
 
-# With ignored_columns, a SELECT names its columns, so that a prepared statement survives an ADD COLUMN.
+# With ignored_columns, a SELECT names its columns, so a prepared statement survives AddNotes without the proxy.
 class Shipment < ActiveRecord::Base
   self.ignored_columns = %w[note]
   belongs_to :account, counter_cache: true, touch: true
@@ -76,7 +76,6 @@ class Event < ActiveRecord::Base
 end
 
 class Item < ActiveRecord::Base
-  self.ignored_columns = %w[obsolete]
   belongs_to :shipment, counter_cache: true
   validates :sku, uniqueness: { scope: :shipment_id }
 end
@@ -201,10 +200,8 @@ Steps = Struct.new(:tenant, :number) do
 
   def open_and_close_account
     name = "closed-#{tenant}"
-    Account.transaction do
-      opened = Account.create!(name: name)
-      %w[a b].each { |suffix| opened.shipments.create!(tracking: "#{name}-#{suffix}").items.create!(quantity: number) }
-    end
+    shipments = %w[a b].map { |suffix| Shipment.new(tracking: "#{name}-#{suffix}", items: [Item.new(quantity: 2)]) }
+    Account.create!(name: name, shipments: shipments)
     quantity = Shipment.find_by!(tracking: "#{name}-a").items.sum(:quantity)
     [quantity, Account.find_by!(name: name).destroy!.shipments_count, Account.exists?(name: name)]
   end
