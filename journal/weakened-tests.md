@@ -46,3 +46,21 @@ Another such model read the later changes.
 | The expected failure of an import during an upgrade | Went with mixed versions on PostgreSQL. That an import needs a description had no test, and now has one |
 | The proxy's terminated backend | As strict. It now waits until the backend is idle, which is the case that it asserts. Read, not run |
 | New tests of key changes, key types, held rows, combined copies and the proxy's reset | No assertion lost. Read, not run |
+
+## The changes after 0a39f14
+
+A model that wrote none of the changes read the diff of every changed test, workload, checker rule and CI step. No rate,
+skew, bound, timeout or seed was loosened.
+
+| Tests | Verdict |
+|---|---|
+| `random-sql` | Weaker: it had moved from shard databases to schemas, with fewer connections to the shards. Restored: SQL fault workloads run in both layouts, with the former pool sizes |
+| `TestDeferrableCheckOrdersConcurrentLogs` | Its delay moved to a table that only some batches write, and it would have passed without the delay. It now asserts that the trigger ran |
+| `postgresql-sql.yaml` | The same rows, rates, skew, indexes, steps and bounds, now through the proxy. `postgresql-routed.yaml` keeps the stale routes, but with 200 direct connections instead of 64 behind PgBouncer, so its figures do not compare with earlier ones |
+| The checker's side check | As strict for every client that existed: a routed write always names its side. Through the proxy, a write on the wrong side shows only as a lost write or a stale read |
+| Lag through the proxy | The bound is on the maximum, and as strict. A third of the samples are of the write side, which lowers the reported percentiles |
+| `test/proxy`, `test/httpcheck` | Now on schemas. The proxy's routing test has both layouts, and `test/operator` keeps databases. Reads after a cutover must now be current, where a refusal passed |
+| The run-queue pause, the refusal of a function that is bound to the source's schema | Went with their mechanisms. `TestBulkWorkWaitsForACoreOfTheBudget` and a read of the shard keep the promises |
+| The slow follower's expected failure | Became a test of its replacement. Without a spare node the backlog still has no bound |
+| `.ci/run` | The same packages, passes and check for skipped tests |
+| Collected version entries, leases, pools, new signatures and fields | No assertion lost |

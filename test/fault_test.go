@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
 )
 
 var shortWorkloads = []string{
@@ -33,9 +35,15 @@ func TestFaultWorkloads(t *testing.T) {
 		if !isLong && !slices.Contains(shortWorkloads, name) {
 			continue
 		}
-		t.Run(name, func(t *testing.T) {
-			runInParallel(t)
-			requireValidRun(t, loadWorkload(t, name))
-		})
+		layouts := map[string]bool{name: false}
+		if loadWorkload(t, name).SQLClients != nil {
+			layouts = map[string]bool{name + "-schemas": false, name + "-databases": true}
+		}
+		for testName, hasShardDatabases := range layouts {
+			t.Run(testName, func(t *testing.T) {
+				runInParallel(t)
+				requireValidRun(t, loadWorkload(t, name), localcluster.Options{HasShardDatabases: hasShardDatabases})
+			})
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
 	"github.com/tablesplit/tablesplit/internal/harness/workload"
 )
 
@@ -30,7 +31,7 @@ func TestHandoffPhases(t *testing.T) {
 						fault := &spec.Faults[index]
 						fault.During, fault.Action, fault.Target = step, action, party
 					}
-					report := requireValidRun(t, spec)
+					report := requireValidRun(t, spec, localcluster.Options{})
 					if party != oldOwners[step] && report.MaxWriteStallSeconds > 2 {
 						t.Errorf("a write took %.3fs: the bound is 2s, during these faults too", report.MaxWriteStallSeconds)
 					}

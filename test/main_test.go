@@ -111,13 +111,13 @@ func runWorkload(t *testing.T, spec *workload.Spec, local localcluster.Options) 
 }
 
 // requireValidRun runs spec on the binaries and the store that it needs. Nothing is broken in the test build.
-func requireValidRun(t *testing.T, spec *workload.Spec) *bench.Report {
+func requireValidRun(t *testing.T, spec *workload.Spec, local localcluster.Options) *bench.Report {
 	t.Helper()
 	build := buildDefault
 	if spec.UsesAction(workload.ActionPowerLoss) {
 		build = buildMutation
 	}
-	local := localcluster.Options{Executable: requireBinary(t, build), StartsPostgreSQL: spec.SQLClients != nil}
+	local.Executable, local.StartsPostgreSQL = requireBinary(t, build), spec.SQLClients != nil
 	if spec.UsesAction(workload.ActionUpgrade) {
 		local.OldExecutable = requireBinary(t, buildPreviousRelease)
 	}

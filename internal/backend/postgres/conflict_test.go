@@ -350,8 +350,9 @@ func TestDeferrableCheckOrdersConcurrentLogs(t *testing.T) {
 	s.addToEveryTable(uniqueCode + " DEFERRABLE")
 	s.stopStreams()
 	// The trigger delays each commit until after the other log's write.
-	s.exec(s.source, fmt.Sprintf(`CREATE FUNCTION delay_commit() RETURNS trigger LANGUAGE plpgsql
-			AS 'BEGIN PERFORM pg_sleep(1); RETURN NULL; END';
+	s.exec(s.source, fmt.Sprintf(`CREATE SEQUENCE delay_count;
+		CREATE FUNCTION delay_commit() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+			AS $$BEGIN PERFORM nextval('public.delay_count'), pg_sleep(1); RETURN NULL; END$$;
 		CREATE CONSTRAINT TRIGGER delay_commit AFTER INSERT ON %[1]s.streamed_batch INITIALLY DEFERRED
 			FOR EACH ROW EXECUTE FUNCTION delay_commit();
 		ALTER TABLE %[1]s.streamed_batch ENABLE REPLICA TRIGGER delay_commit`, s.getMetadata()))
@@ -361,6 +362,7 @@ func TestDeferrableCheckOrdersConcurrentLogs(t *testing.T) {
 	s.waitUntilTotalPasses(0)
 	s.waitUntilTotalPasses(1)
 	s.assertQuery(s.source, "SELECT count(*) FROM seats WHERE code = 100", "1")
+	s.assertQuery(s.source, "SELECT is_called FROM delay_count", "true")
 }
 
 func TestCheckViolationHoldsOnlyItsRow(t *testing.T) {

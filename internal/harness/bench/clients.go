@@ -23,6 +23,8 @@ const (
 	defaultSQLConnections = 100
 	// Any database may hold the busiest account, which gets about this share of the default workload.
 	hotAccountShare, minShardConnections = 0.125, 4
+	// hotShardFactor times one shard's even share is the least for a database, which matters with few shards.
+	hotShardFactor = 8.0
 	// writesPerPooler leaves PgBouncer, which has one thread, mostly idle.
 	writesPerPooler = 6000
 )
@@ -153,7 +155,8 @@ func (c *clients) configurePool(
 	}
 	rules, server := spec.SQLClients, pool.ConnConfig
 	server.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
-	serverPoolSize := computePoolSize(cmp.Or(rules.Connections, defaultSQLConnections), loadShare)
+	peakShare := max(loadShare+hotAccountShare, hotShardFactor/float64(spec.Shards))
+	serverPoolSize := computePoolSize(cmp.Or(rules.Connections, defaultSQLConnections), peakShare)
 	pool.MaxConns, server.Port = int32(serverPoolSize), cmp.Or(rules.PoolerPort, server.Port)
 	for _, fallback := range server.Fallbacks {
 		fallback.Port = cmp.Or(rules.PoolerPort, fallback.Port)
@@ -161,7 +164,7 @@ func (c *clients) configurePool(
 	if rules.Pooler || rules.PoolerPort != 0 {
 		// A named statement would stay behind on a server connection that the next transaction does not get.
 		server.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
-		pool.MaxConns = int32(computePoolSize(spec.Clients, loadShare))
+		pool.MaxConns = int32(computePoolSize(spec.Clients, peakShare))
 	}
 	if rules.Batches {
 		// At such a workload's rate, connecting to the shards at the cutover would take longer than the handoff.
@@ -183,8 +186,8 @@ func (c *clients) configurePool(
 	return pool, err
 }
 
-func computePoolSize(totalCount int, loadShare float64) int {
-	return min(totalCount, max(minShardConnections, int(float64(totalCount)*(loadShare+hotAccountShare))))
+func computePoolSize(totalCount int, share float64) int {
+	return min(totalCount, max(minShardConnections, int(float64(totalCount)*share)))
 }
 
 func (c *clients) ensurePoolers(
