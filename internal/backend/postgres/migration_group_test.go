@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/split/handoff"
 )
 
 func TestMigrationChangesEveryTableOfTheGroup(t *testing.T) {
@@ -77,4 +78,34 @@ func TestForeignAlterationOfAChildStopsTheStreamUntilMigrate(t *testing.T) {
 	s.exec(s.source, "ALTER TABLE accounts RENAME name TO title; SELECT "+s.getMetadata()+".resume_stream()")
 	s.assertErrorContains(s.cluster.NewMigrator().AlterCopies(s.ctx, s.schema.GetLatest(), acceptStep), `has column "name"`)
 	s.assertQuery(s.shards[0], "SELECT count(*) = count(name) FROM accounts", "true")
+}
+
+func TestHeldChildRowIsStoredAfterAMigrationOfItsTable(t *testing.T) {
+	s := newOrderSplit(t, ticketsSetup+"; CREATE UNIQUE INDEX ON tickets (seat)", "tickets:account_id").run()
+	s.runCutover(handoff.Request{RelaxConstraints: true})
+	const listTickets = "SELECT string_agg(concat_ws(':', id, seat, to_json(tickets)->>'price'), ' ' ORDER BY id) FROM tickets"
+	s.exec(s.shards[0], "INSERT INTO tickets VALUES (1, $1, 7)", findShardKey(0, 0))
+	s.waitForResult(s.source, listTickets, "1:7")
+	s.exec(s.shards[1], "INSERT INTO tickets VALUES (2, $1, 7)", findShardKey(1, 0))
+	s.waitForResult(s.source, "SELECT count(*) FROM "+s.getMetadata()+".held_row", "1")
+	s.runMigration(s.cluster, "ALTER TABLE tickets ADD price int DEFAULT 5")
+	s.exec(s.shards[0], "UPDATE tickets SET seat = 8")
+	s.waitForResult(s.source, listTickets, "1:8:5 2:7:5")
+	s.moveShards(false)
+}
+
+func TestEarlierChangeOfAChildGetsTheDefaultAfterARewrite(t *testing.T) {
+	s := newOrderSplit(t, ticketsSetup, "tickets:account_id").run()
+	s.runCutover(handoff.Request{RelaxConstraints: true, Shards: []int{0}})
+	s.stopStreams()
+	s.exec(s.shards[0], "INSERT INTO tickets VALUES (1, $1)", findShardKey(0, 0))
+	s.exec(s.source, buildRouting(findShardKey(1, 0))+fmt.Sprintf("INSERT INTO tickets VALUES (2, %d)", findShardKey(1, 0)))
+	s.runMigration(s.cluster, "ALTER TABLE tickets ADD price int DEFAULT 5")
+	s.exec(s.source, "VACUUM FULL tickets")
+	s.exec(s.shards[0], "VACUUM FULL tickets")
+	s.startStreams()
+	s.waitForResult(s.source, "SELECT count(*) FROM tickets", "2")
+	s.waitForResult(s.shards[1], "SELECT count(*) FROM tickets", "1")
+	s.assertQuery(s.source, "SELECT sum(price) FROM tickets", "10")
+	s.assertQuery(s.shards[1], "SELECT price FROM tickets", "5")
 }

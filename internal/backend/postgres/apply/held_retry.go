@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
@@ -31,6 +32,9 @@ func (h *HeldRowTable) retryContinuously(ctx context.Context) {
 				break
 			}
 			h.isRetrying.Store(true)
+			if failure.Is(err, failure.Gap) {
+				err = h.discardOutdatedRows(ctx)
+			}
 			if err != nil && !isLogged && ctx.Err() == nil {
 				h.store.Options.Logger.Warn("cannot store held rows; retrying", "store", h.store.Name, "error", err)
 			}

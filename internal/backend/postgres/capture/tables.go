@@ -99,7 +99,7 @@ func (s *tableSet) setMemberRelation(ctx context.Context, table *tableDecoder, m
 		return err
 	}
 	return s.store.Pools.Connect(ctx, s.store.Pools.Application, func(connection *pgx.Conn) error {
-		missingValues, err := table.Table.ReadMissingValues(ctx, connection)
+		missingValues, err := s.store.ReadMissingValues(ctx, connection, table.TableNumber, table.Table)
 		if err != nil {
 			return err
 		}

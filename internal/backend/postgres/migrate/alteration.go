@@ -51,21 +51,12 @@ func (a *alteration) describeTable(ctx context.Context) (*pgtable.Table, map[str
 	return table, missingValues, err
 }
 
-// readMissingValues is pgtable.Table.ReadMissingValues for the table with the given number, including those that a
-// rewrite has cleared since their migration.
+// readMissingValues is meta.Store.ReadMissingValues, also for a store that is not installed.
 func (a *alteration) readMissingValues(ctx context.Context, number int, table *pgtable.Table) (map[string]string, error) {
-	missingValues, err := table.ReadMissingValues(ctx, a.connection)
-	if err != nil || !a.isInstalled {
-		return missingValues, err
+	if !a.isInstalled {
+		return table.ReadMissingValues(ctx, a.connection)
 	}
-	type namedValue struct{ Name, Value string }
-	recorded, err := pgtable.QueryStructs[namedValue](ctx, a.connection, a.store.Expand(
-		`SELECT attname::text, value FROM {meta}.missing_value JOIN pg_attribute USING (attnum)
-		WHERE attrelid = $1 AND table_number = $2`), table.OID, number)
-	for _, missing := range recorded {
-		missingValues[missing.Name] = missing.Value
-	}
-	return missingValues, err
+	return a.store.ReadMissingValues(ctx, a.connection, number, table)
 }
 
 // findRowAlteration returns how the values in the columns of known and in names may have changed without a log record,
