@@ -37,8 +37,10 @@ table's encoding survives a migration because the controller numbers its columns
 | **A hash of the columns in front of the value** | Chosen. Four bytes. A sink refuses a row with other columns as a gap, and the stream reads it from the log again |
 
 The decoder fills a column that an old change lacks from `attmissingval`, as the table does for its old rows. A rewrite of
-the table clears that value. A sink that is paused across both the migration and a `VACUUM FULL` therefore gets NULL for it,
-which only `verify` finds.
+the table clears that value, so the decoder also reads the migration's record of it.
+
+A held row is past the cursor, so the stream cannot read it again. The first version retried it for ever after a migration.
+Its shard is now repaired. Converting it would need the old columns, which are gone if the user has altered the table first.
 
 ## Cost by the tables touched
 A batch, a chunk or a read locks and checks only its own tables. Consecutive small tables share a range, because a range
@@ -89,6 +91,16 @@ everything, but a copy gets a cut-over shard's rows from that shard's log. Its b
 the total log has reached the shard's. That wait needs a timeout: after a rollback the total log waits for that very batch's
 `Release`, and the source may be down. The first version then simply went on, and the orphan returned on an overloaded machine.
 The copy now takes the reference rows from the shard instead.
+
+After the source had lost commits, the first `Join` silently deleted the lost rows, even those in use on a write side. A
+rollback then left orphans, and the sequence gave their parent's id to an unrelated row.
+
+| Option | Outcome |
+|---|---|
+| Only save them in `lost_write` | The orphans and the reused id remain |
+| Keep the rows in use | The source still lacks them at a rollback, and `verify --repair` deletes them |
+| Only stop the `Join` | Every failover needs an operator, and the id is reused meanwhile |
+| **Insert them into the source again** | Chosen. The source refuses a delete from a referenced table during a cutover, so a row that only a write side has is a lost insert. Other differences are saved, and the `Join` stops if an orphan would remain |
 
 `verify` compares these tables in the task whose range has their first key. Without versions, a difference counts once the
 source has kept one value through eight reads, between which the sink had another. A repair writes a row only if the sink

@@ -45,6 +45,12 @@ func (l *logLoss) contains(position uint64) bool {
 	return slices.ContainsFunc(l.jumps, func(j meta.Jump) bool { return j.Start < position && position < j.End })
 }
 
+// HasLostTotalCursor reports whether state's cursor in the total log is within jumps, which are those of that log.
+func HasLostTotalCursor(state *change.State, jumps []meta.Jump) bool {
+	cursor := state.FindCursor(change.TotalLog)
+	return cursor != nil && (&logLoss{jumps: jumps}).contains(cursor.Position)
+}
+
 // queueGap records how far the sink had come in the shard before a join, which replaces its cursor and its floor.
 func (l *lostWriteTable) queueGap(batch *pgx.Batch, before *change.State, shard *change.ShardState) {
 	if !shard.Stale {
@@ -103,16 +109,19 @@ func (l *lostWriteTable) queueSave(ctx context.Context, t *meta.Transaction, row
 			possibleDeletes = append(possibleDeletes, row.Key)
 		}
 	}
-	save := func(operation string, keys [][]byte) error {
-		for table, tableKeys := range t.PartitionKeysByTable(keys) {
-			statement := table.ExpandFragments(fmt.Sprintf(saveLostWrites, operation, table.TableNumber > 0, table.Table.OID))
-			if err := table.QueueKeys(t.Batch, statement, tableKeys); err != nil {
-				return err
-			}
+	return errors.Join(QueueLostWrites(t, "put", puts), QueueLostWrites(t, "delete", deletes),
+		QueueLostWrites(t, "possible delete", possibleDeletes))
+}
+
+// QueueLostWrites saves the stored rows of keys in lost_write, as results of operation.
+func QueueLostWrites(t *meta.Transaction, operation string, keys [][]byte) error {
+	for table, tableKeys := range t.PartitionKeysByTable(keys) {
+		statement := table.ExpandFragments(fmt.Sprintf(saveLostWrites, operation, table.TableNumber > 0, table.Table.OID))
+		if err := table.QueueKeys(t.Batch, statement, tableKeys); err != nil {
+			return err
 		}
-		return nil
 	}
-	return errors.Join(save("put", puts), save("delete", deletes), save("possible delete", possibleDeletes))
+	return nil
 }
 
 // getLoss reads the write side only once for each floor of the shard.

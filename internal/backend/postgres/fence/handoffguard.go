@@ -55,6 +55,9 @@ func (g *HandoffGuard) CheckHandoff(ctx context.Context, request handoff.Request
 		return err
 	}
 	peers := g.listPeers(request)
+	if err := g.requireNoLostReference(ctx, peers); err != nil {
+		return err
+	}
 	if request.IsPoll {
 		peers = g.rollbackInspections.selectDue(peers, "")
 	}

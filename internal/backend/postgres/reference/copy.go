@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/apply"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
@@ -43,6 +44,17 @@ func NewCopy(store *meta.Store, views *snapshot.ViewReader, source *Source) *Cop
 // and must run in the transaction that moves the cursor. The read may be newer than position. The records in between
 // then take some rows back to an earlier value, and forward again.
 func (c *Copy) PrepareJoin(ctx context.Context, position uint64) (func(*meta.Transaction) error, error) {
+	state, err := c.store.States.ReadState(ctx, c.store.Shards[:1])
+	if err != nil {
+		return nil, err
+	}
+	jumps, err := apply.ReadJumps(ctx, c.source.store)
+	if err != nil {
+		return nil, fmt.Errorf("read the source's log for %s: %w", c.store.Name, err)
+	}
+	if apply.HasLostTotalCursor(state, jumps) {
+		return c.prepareJoinAfterLoss(ctx, state, position)
+	}
 	expected, err := c.source.readShared(ctx, position)
 	if err != nil {
 		return nil, fmt.Errorf("read the reference tables for %s: %w", c.store.Name, err)
@@ -58,7 +70,10 @@ func (c *Copy) replaceRows(
 	if err != nil {
 		return err
 	}
-	var rows []change.Row
+	return c.writeRows(ctx, t, listDifferences(stored, expected, deletesOthers))
+}
+
+func listDifferences(stored, expected map[string][]byte, deletesOthers bool) (rows []change.Row) {
 	for key := range stored {
 		if deletesOthers && expected[key] == nil {
 			rows = append(rows, change.Row{Key: []byte(key), Deleted: true})
@@ -69,7 +84,7 @@ func (c *Copy) replaceRows(
 			rows = append(rows, change.Row{Key: []byte(key), Value: value})
 		}
 	}
-	return c.writeRows(ctx, t, rows)
+	return rows
 }
 
 // RepairReferences implements change.ReferenceSink. The state's lock keeps the stream out.

@@ -1,0 +1,72 @@
+package postgres_test
+
+import (
+	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/split/handoff"
+	"github.com/tablesplit/tablesplit/pgroute"
+)
+
+const carriersSetup = `
+CREATE TABLE carriers (id serial PRIMARY KEY, name text UNIQUE);
+CREATE TABLE rates (id int PRIMARY KEY);
+CREATE TABLE orders (id int PRIMARY KEY, account_id int NOT NULL, carrier_id int REFERENCES carriers);
+INSERT INTO carriers (name) VALUES ('old'); INSERT INTO rates VALUES (1)`
+
+const listCarriers = "SELECT string_agg(id || name, ' ' ORDER BY id) FROM carriers"
+
+// newSplitWithLostCarriers returns a split without streams. Its source has lost commits to the reference tables, and
+// an order on shard 0 refers to the lost carrier 2.
+func newSplitWithLostCarriers(t *testing.T) *orderSplit {
+	t.Parallel()
+	servers := &twoServerSplit{sourceServer: newPrivateServer(t), shardServer: requireServer(t, getSharedServer)}
+	servers.split = newSource(t, servers.sourceServer, carriersSetup)
+	s := (&orderSplit{split: servers.split, shardsURL: servers.shardServer.createDatabase(t)}).openGroup("carriers rates")
+	s.total.DescribeGroup(s.topology)
+	s.run().runCutover(handoff.Request{RelaxConstraints: true})
+	s.stopStreams()
+	servers.createStandby(servers.sourceServer)
+	s.startStreams()
+	s.exec(s.source, `INSERT INTO carriers (name) VALUES ('used'), ('unused');
+		UPDATE carriers SET name = 'renamed' WHERE id = 1; UPDATE rates SET id = 2`)
+	for _, shard := range s.shards {
+		s.waitForResult(shard, listCarriers, "1renamed 2used 3unused")
+	}
+	s.exec(s.shards[0], "INSERT INTO orders VALUES (1, $1, 2)", findShardKey(0, 0))
+	s.stopStreams()
+	servers.failOver(servers.sourceServer)
+	return s
+}
+
+func TestWriteSidesRestoreTheReferenceRowsThatTheSourceHasLost(t *testing.T) {
+	s := newSplitWithLostCarriers(t)
+	s.startStreams()
+	for _, shard := range s.shards {
+		s.waitForResult(shard, listCarriers, "1old 2used 3unused")
+		s.assertQuery(shard, "SELECT string_agg(concat_ws(' ', table_name, operation, key->>'id', content), ', ' "+
+			"ORDER BY table_name, operation) FROM "+s.getShardMetadata(shard)+".lost_write",
+			"carriers put 1 (1,renamed), rates possible delete 1, rates put 2 (2)")
+	}
+	s.moveShards(false)
+	s.assertQuery(s.source, "SELECT name FROM orders JOIN carriers ON carriers.id = carrier_id", "used")
+	s.exec(s.source, "INSERT INTO carriers (name) VALUES ('next')")
+	s.assertQuery(s.source, listCarriers, "1old 2used 3unused 4next")
+}
+
+func TestWriteSideKeepsAReferencedRowThatTheSourceRejects(t *testing.T) {
+	s := newSplitWithLostCarriers(t)
+	s.waitForSQLState(s.source, "INSERT INTO carriers VALUES (9, 'used')", "")
+	s.startStreams()
+	s.waitForMessage(change.TotalLog, "has lost row (2) of reference table carriers")
+	s.assertQuery(s.shards[0], listCarriers, "1renamed 2used 3unused")
+	s.waitForRefusal(handoff.Request{Shards: []int{0}}, "reference rows")
+	s.exec(s.source, "INSERT INTO carriers VALUES (2, 'again')")
+	for _, shard := range s.shards {
+		s.waitForResult(shard, listCarriers, "1old 2again 3unused 9used")
+	}
+}
+
+func (s *orderSplit) getShardMetadata(shard database) string {
+	return pgroute.GetMetadataSchema(s.queryText(shard, "SELECT current_schema::text"), s.table)
+}
