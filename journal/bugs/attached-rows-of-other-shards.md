@@ -11,3 +11,5 @@
 - **Cost:** A partition that is attached with rows to a shard is scanned once.
 
 Rejected: reporting the row as `extra`. A repair would then delete what may be its only copy.
+
+Open: `verify` retries that failure like any other, so it names the row only after 90 s. `status` does not report it in a sink.
