@@ -64,3 +64,8 @@ skew, bound, timeout or seed was loosened.
 | The slow follower's expected failure | Became a test of its replacement. Without a spare node the backlog still has no bound |
 | `.ci/run` | The same packages, passes and check for skipped tests |
 | Collected version entries, leases, pools, new signatures and fields | No assertion lost |
+| Later changes through fa11b8d2: the catch-up past a halted log, the ActiveRecord application | Stricter: two more statements, and fewer ignored columns. Read, not run |
+
+`random-sql` passed twice in each layout. `random-proxy`, which only the long set runs, passed on schemas. On databases
+it failed once with no anomaly: a rollback was refused for lag for 107 s, while two clusters shared two cores of an
+overloaded machine. It passed alone. That the overload was the only cause is an inference.
