@@ -93,6 +93,7 @@ func TestAbortedSourceServesWithoutTheShardsServer(t *testing.T) {
 }
 
 func TestShardBackupOfAnAbortedSplitIsRemoved(t *testing.T) {
+	t.Parallel()
 	for name, controllerState := range map[string]*lifecycle.Split{
 		"no split": {LastGeneration: 2}, "second split": {IsStarted: true, LastGeneration: 2}, "new cluster": {},
 		"restored controller": {IsStarted: true},

@@ -9,6 +9,7 @@ import (
 
 // Only shard 0 is cut over. For a note that is an account, the trigger updates that account's rows.
 func TestAfterTriggerOfASinkStopsTheStreamOnlyIfItWritesTheTable(t *testing.T) {
+	t.Parallel()
 	for name, writtenShard := range map[string]int{"replicated row": 0, "row of the write side": 1} {
 		t.Run(name, func(t *testing.T) {
 			s := newShipmentsSplit(t).start()

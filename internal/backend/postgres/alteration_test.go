@@ -18,6 +18,7 @@ CREATE TABLE parcels (id int PRIMARY KEY, %s)`
 
 // Each of these changes the stored values, and leaves the names and types of the columns as they were.
 func TestAlterationThatKeepsTheColumnListIsNoticed(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ column, alteration string }{
 		"replaced column": {"note text DEFAULT 'secret'", "ALTER TABLE parcels DROP note, ADD note text"},
 		"array of domain": {"note known_mood[] DEFAULT '{calm}'", "ALTER TYPE mood RENAME VALUE 'calm' TO 'quiet'"},

@@ -70,6 +70,7 @@ func TestInfiniteTimeInKey(t *testing.T) {
 
 // The write would be acknowledged, and its key not found.
 func TestRowAPIRefusesKeyThatTheTableChanges(t *testing.T) {
+	t.Parallel()
 	for name, setup := range map[string]string{
 		"length":    "CREATE TABLE parcels (code varchar(2), moment timestamptz, PRIMARY KEY (code, moment))",
 		"precision": "CREATE TABLE parcels (code text, moment timestamptz(0), PRIMARY KEY (code, moment))",

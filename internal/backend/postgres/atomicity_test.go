@@ -235,6 +235,7 @@ func (s truncatedSource) Tail(ctx context.Context, after uint64, receive func(ch
 
 // The reader finds the later transaction's row when it looks up the body that the first update of parcel 1 kept.
 func TestTransactionIsWholeAlthoughItsTOASTValuesWereReplaced(t *testing.T) {
+	t.Parallel()
 	const summary = `SELECT array_agg(concat_ws(' ', id, status, md5(body)) ORDER BY id)
 		FROM parcels WHERE account_id = 1`
 	for name, test := range map[string]struct {

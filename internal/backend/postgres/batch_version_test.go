@@ -61,6 +61,7 @@ func TestSinkVersionOfAPlainSQLRowOnlyRises(t *testing.T) {
 }
 
 func TestOldPatchLosesToARowWithoutAnEntry(t *testing.T) {
+	t.Parallel()
 	for name, disturb := range map[string]func(*split){
 		"thinned batches": func(s *split) { requireNoError(s.T, s.stores[1].CollectGarbage(s.ctx, 0)) },
 		"rewritten table": (*split).rewriteShardRows,

@@ -33,6 +33,7 @@ func TestTriggerOfARowAPIWriteReadsTheShardInItsOwnSchema(t *testing.T) {
 }
 
 func TestFunctionThatIsBoundToTheSourceSchemaReadsTheShard(t *testing.T) {
+	t.Parallel()
 	for name, body := range map[string]string{
 		"search_path": "SET search_path = public AS 'SELECT count(*) FROM shipments'",
 		"parsed body": "BEGIN ATOMIC SELECT count(*) FROM shipments; END",
@@ -77,6 +78,7 @@ func TestCutoverNeedsTheSettingsOfTheDatabaseAndOfItsWriters(t *testing.T) {
 }
 
 func TestShardsGetTheTriggerStatesAndColumnPropertiesOfEachPartition(t *testing.T) {
+	t.Parallel()
 	const firedQuery = "SELECT string_agg(DISTINCT month::text, ' ') FROM events WHERE note = 'fired'"
 	for name, test := range map[string]struct{ before, after, expected string }{
 		"disabled on a partition": {"ALTER TABLE month_2 DISABLE TRIGGER set_note", "", "1 3"},

@@ -43,6 +43,7 @@ func TestReadsRefuseAColumnOfAnotherType(t *testing.T) {
 }
 
 func TestOtherProcessesFollowAnAcceptedTypeChange(t *testing.T) {
+	t.Parallel()
 	for column, newType := range map[string]string{"details": "jsonb", "piece_count": "bigint", "address": "inet"} {
 		t.Run(newType, func(t *testing.T) {
 			s := newSplit(t, "parcels", "id", `CREATE TABLE parcels (id int PRIMARY KEY, details json, piece_count int, address text);

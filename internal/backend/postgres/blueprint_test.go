@@ -130,6 +130,7 @@ func (s interceptedStore) Handoff(ctx context.Context, steps []change.Handoff) (
 }
 
 func TestCutoverIsRefusedByAMigrationBetweenItsCheckAndItsFence(t *testing.T) {
+	t.Parallel()
 	for ending, reason := range map[string]string{"COMMIT": `lacks trigger "late"`, "SELECT": "an open transaction"} {
 		t.Run(ending, func(t *testing.T) {
 			s := newShipmentsSplit(t).start()

@@ -99,6 +99,7 @@ func TestPlainSQLDoesNoExtraWorkBeforeTheFirstHandoff(t *testing.T) {
 }
 
 func TestReplicaIdentityIsTheSmallestThatHasWholeRows(t *testing.T) {
+	t.Parallel()
 	const narrowKey = "; ALTER TABLE parcels DROP CONSTRAINT parcels_pkey, ADD PRIMARY KEY (id)"
 	for name, test := range map[string]struct{ setup, expected string }{
 		"shard key in another unique index": {narrowKey + "; CREATE UNIQUE INDEX ON parcels (account_id, id)", "f"},
@@ -121,6 +122,7 @@ func TestReplicaIdentityIsTheSmallestThatHasWholeRows(t *testing.T) {
 
 // The first TOAST values are written while no process can widen the replica identity.
 func TestUnchangedTOASTValueIsSuppliedBeforeTheIdentityIsWidened(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		transactions []string
 	}{
@@ -323,6 +325,7 @@ func TestChangesAfterARestoreDoNotReusePositions(t *testing.T) {
 
 // The backup has no fence, and its confirmation does not wait for the shards.
 func TestSourceFromBeforeItsFenceIsClosedOnceAShardAnswers(t *testing.T) {
+	t.Parallel()
 	for name, lateShards := range map[string][]int{"at once": nil, "one shard later": {0}, "all shards later": {0, 1}} {
 		t.Run(name, func(t *testing.T) {
 			s := newTwoServerSplit(t)
@@ -398,6 +401,7 @@ func TestUserCanReplaceAUniqueIndexWhileNoReaderRuns(t *testing.T) {
 }
 
 func TestReplicaIdentityFitsTheUsersOwnPublications(t *testing.T) {
+	t.Parallel()
 	const keyIndex = shipmentsSetup + "; CREATE UNIQUE INDEX ON shipments (account_id, shipment_id); "
 	for name, test := range map[string]struct {
 		table, setup string

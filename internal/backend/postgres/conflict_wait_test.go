@@ -150,6 +150,7 @@ func TestConflictWaitContinuesWhileTheSplitterMakesProgress(t *testing.T) {
 }
 
 func TestSerializableWritersOfDistinctRowsCommitAfterAPartialCutover(t *testing.T) {
+	t.Parallel()
 	const countingTrigger = `; CREATE FUNCTION count_call() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.call_count = NEW.call_count + 1;
 		PERFORM pg_advisory_lock_shared(7) WHERE NEW.call_count > 1; RETURN NEW; END';
 		CREATE TRIGGER count_call BEFORE INSERT ON parcels FOR EACH ROW EXECUTE FUNCTION count_call()`

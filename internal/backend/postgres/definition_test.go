@@ -72,6 +72,7 @@ func TestCutoverIsRefusedUntilTheShardsHaveEachMigration(t *testing.T) {
 
 // These change what the table shows, or its order, without a log record.
 func TestUnloggedAlterationHalts(t *testing.T) {
+	t.Parallel()
 	for name, alteration := range map[string]struct{ statement, expected string }{
 		"enum label": {"ALTER TYPE mood RENAME VALUE 'calm' TO 'quiet'", "enum"},
 		"collation":  {`ALTER TABLE parcels ALTER code TYPE text COLLATE "POSIX"`, "POSIX"},

@@ -97,6 +97,7 @@ func (s *split) adoptOwnAlteration(cluster *postgres.Cluster) {
 }
 
 func TestOwnAlterationLeavesNoStaleValueAfterARollback(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ before, update, after, condition string }{
 		"column added again": {"ADD is_insured bool DEFAULT true", "note = 'updated'",
 			"DROP is_insured, ADD is_insured bool DEFAULT false", "NOT is_insured"},

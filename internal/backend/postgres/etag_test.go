@@ -92,6 +92,7 @@ func TestRestoreInOneTransactionRevivesNoVersion(t *testing.T) {
 }
 
 func TestRowKeepsTheVersionThatItsWriteReturned(t *testing.T) {
+	t.Parallel()
 	for name, setup := range map[string]string{
 		"only a key": "CREATE TABLE parcels (id int PRIMARY KEY)",
 		"redundant update": `CREATE TABLE parcels (id int PRIMARY KEY, note text);

@@ -37,6 +37,7 @@ var lossyColumns = map[string]struct{ encoding, columnType, primaryKey, exactVal
 }
 
 func TestColumnThatACopyCouldChangeNeedsAConstraint(t *testing.T) {
+	t.Parallel()
 	for name, test := range lossyColumns {
 		t.Run(name, func(t *testing.T) {
 			options := "ENCODING '" + test.encoding + "'"
@@ -63,6 +64,7 @@ func TestColumnThatACopyCouldChangeNeedsAConstraint(t *testing.T) {
 
 // The split is in the state of one that an earlier release has started.
 func TestVerifyReportsAValueThatTheCopyHasChanged(t *testing.T) {
+	t.Parallel()
 	for name, test := range lossyColumns {
 		t.Run(name, func(t *testing.T) {
 			options := "ENCODING '" + test.encoding + "'"

@@ -52,6 +52,7 @@ func TestCatchUpHasEveryEarlierCommit(t *testing.T) {
 }
 
 func TestCatchUpDoesNotPassAHaltedLog(t *testing.T) {
+	t.Parallel()
 	for name, statement := range map[string]string{
 		"truncation": "SET LOCAL tablesplit.writer = on; TRUNCATE shipments",
 		// The log has nothing of the other two.

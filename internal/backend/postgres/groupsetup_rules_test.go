@@ -58,6 +58,7 @@ func buildPayment(payer, orderAccount int) string {
 }
 
 func TestGroupKeepsItsKeysAndTriggersOnEveryWriteSide(t *testing.T) {
+	t.Parallel()
 	for _, layout := range []string{"schemas", "schemas beside the source", "databases"} {
 		t.Run(layout, func(t *testing.T) {
 			s := newOrderSplit(t, storeSetup, storeGroup)
@@ -119,6 +120,7 @@ func TestFirstCutoverIsRefusedForAKeyAcrossShardKeys(t *testing.T) {
 }
 
 func TestGeneratedShardKeyBelongsToTheTransactionsShard(t *testing.T) {
+	t.Parallel()
 	const uuidSetup = `CREATE TABLE accounts (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), name text);
 		CREATE TABLE orders (id bigserial PRIMARY KEY, account_id uuid NOT NULL REFERENCES accounts)`
 	for name, setup := range map[string]string{"identity": storeSetup, "uuid": uuidSetup,

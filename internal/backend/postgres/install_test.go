@@ -54,6 +54,7 @@ func TestAbortRunsNoSQLThatAnotherRoleHasStored(t *testing.T) {
 
 // The table needs another replica identity, and so its lock, besides those of the sequence and the metadata.
 func TestStartAndAbortSucceedWhateverTheLockOrderOfTheWriters(t *testing.T) {
+	t.Parallel()
 	const lockTable, lockSequence = "UPDATE orders SET account_id = 1", "SELECT nextval('orders_id_seq')"
 	const lockMetadata = "DO $$ BEGIN PERFORM META.check_key('1'); EXCEPTION WHEN OTHERS THEN END $$"
 	for name, locks := range map[string][]string{

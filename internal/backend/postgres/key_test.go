@@ -10,6 +10,7 @@ import (
 )
 
 func TestAnyPrimaryKeyNeedsNoExtraIndex(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ column, value, key, shardKey string }{
 		"enum":             {"kind", "(enum_range(NULL::kind))[n % 6 + 1]", "code, id", "code"},
 		"domain over enum": {"known_kind", "(enum_range(NULL::kind))[n % 6 + 1]", "code, id", "id"},
@@ -55,6 +56,7 @@ func TestAnyPrimaryKeyNeedsNoExtraIndex(t *testing.T) {
 
 // The lookup in a partitioned table has an additional condition on the last column of the key.
 func TestAnyPrimaryKeyOfAPartitionedTableIsReplicated(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ column, value, key string }{
 		"array":             {"int[]", "ARRAY[n, NULL]", "code"},
 		"array last":        {"int[]", "ARRAY[n, NULL]", "id, code"},

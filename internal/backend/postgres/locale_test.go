@@ -58,6 +58,7 @@ func TestVerifyComparesGeneratedColumns(t *testing.T) {
 }
 
 func TestOtherServerEncodings(t *testing.T) {
+	t.Parallel()
 	// In WIN1252 the euro sign is below é, and in UTF-8 above it.
 	for encoding, letters := range map[string]string{"LATIN1": "aéÿ", "WIN1252": "a€é", "EUC_JP": "a亜一", "SQL_ASCII": "a€é"} {
 		t.Run(encoding, func(t *testing.T) {
@@ -83,6 +84,7 @@ func TestOtherServerEncodings(t *testing.T) {
 }
 
 func TestTextWithoutAUnicodeMappingKeepsTheSinksIncompleteUntilItIsCorrected(t *testing.T) {
+	t.Parallel()
 	for encoding, message := range map[string]string{"SQL_ASCII": "invalid byte sequence", "WIN1252": "no equivalent"} {
 		t.Run(encoding, func(t *testing.T) {
 			options := "ENCODING '" + encoding + "'"

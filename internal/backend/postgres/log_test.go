@@ -120,6 +120,7 @@ func TestReleaseLogWaitsForSlotCreation(t *testing.T) {
 // TestRewoundLogCostsRepair leaves the source as a restore from a backup does: without its slot, with an older
 // position, and with the metadata of another incarnation. A snapshot of a running machine keeps the incarnation.
 func TestRewoundLogCostsRepair(t *testing.T) {
+	t.Parallel()
 	for name, assignments := range map[string]string{
 		"other incarnation":                    "position = {head}, incarnation = ''",
 		"same incarnation":                     "position = {head}",

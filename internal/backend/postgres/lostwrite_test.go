@@ -11,6 +11,7 @@ const listLostWrites = `SELECT string_agg(concat_ws(' ', key->>'shipment_id', co
 	ORDER BY key->>'shipment_id') FROM %s.lost_write`
 
 func TestSinksSaveTheWritesThatTheWriteSideHasLost(t *testing.T) {
+	t.Parallel()
 	for name, isCutOver := range map[string]bool{"failover of the source": false, "restore of a shard": true} {
 		t.Run(name, func(t *testing.T) {
 			s, account := newTwoServerSplit(t), findShardKey(0, 0)

@@ -90,6 +90,7 @@ func TestMigrationRefusesATypeThatIsNotJustWider(t *testing.T) {
 }
 
 func TestMigrationWidensTheShardKeyBehindTheFence(t *testing.T) {
+	t.Parallel()
 	for _, types := range [][2]string{{"varchar(3)", "text"}, {"numeric(4, 1)", "numeric(9, 1)"}} {
 		t.Run(types[0], func(t *testing.T) {
 			s, cluster := newMigratableSplit(t, "CREATE TABLE shipments (shipment_id "+types[0]+

@@ -142,6 +142,7 @@ func TestRepeatedStartCopiesLaterMigrations(t *testing.T) {
 }
 
 func TestCheckRefusesDatabasesThatCannotBehaveLikeTheSource(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ options, setup, expected string }{
 		"encoding":   {"ENCODING 'LATIN1'", "", "ENCODING 'LATIN1'"},
 		"expression": {icuDatabase, "CHECK (lower(details ->> 'name') <> 'é')", `constraint "folded"`},

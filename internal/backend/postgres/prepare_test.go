@@ -168,6 +168,7 @@ func TestChildThatRacesWithItsParentsNewShardKeyGetsThatKey(t *testing.T) {
 }
 
 func TestBadGroupIsRefusedAndNothingChanges(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ setup, member, expected string }{
 		"missing": {"", "absent:account_id", `table "public"."absent" does not exist`},
 		"no path": {"CREATE TABLE notes (id int PRIMARY KEY, product_id int REFERENCES products)", "notes:account_id", "no path of foreign keys"},

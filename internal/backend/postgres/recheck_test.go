@@ -63,6 +63,7 @@ func (s *twoServerSplit) waitUntilShardsNeedChoice() {
 }
 
 func TestShardsRestoredBesideAStoppedSourceDoNotOverwriteIt(t *testing.T) {
+	t.Parallel()
 	for name, afterAbort := range map[string]func(*twoServerSplit){
 		"no metadata": func(*twoServerSplit) {},
 		"metadata of the row API": func(s *twoServerSplit) {

@@ -140,6 +140,7 @@ func TestFailoverThatLosesCutoverLeavesOneWriteSide(t *testing.T) {
 }
 
 func TestFailoverOfNewOwnerReturnsTheShard(t *testing.T) {
+	t.Parallel()
 	for name, abortsFirstFence := range map[string]bool{"without a fence": false, "with an aborted fence": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newTwoServerSplit(t)

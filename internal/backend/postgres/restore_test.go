@@ -59,6 +59,7 @@ func (s *split) waitForNote(target database, id int, expected string) {
 }
 
 func TestRestoreThatLosesOneChangeIsRepaired(t *testing.T) {
+	t.Parallel()
 	for name, pausesShards := range map[string]bool{"every sink has the change": false, "only the combined copy has the change": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newTwoServerSplit(t)
@@ -142,6 +143,7 @@ func TestKilledBackendCostsNoRepair(t *testing.T) {
 }
 
 func TestHandoffThatBothServersLoseIsRepaired(t *testing.T) {
+	t.Parallel()
 	for name, rollsBack := range map[string]bool{"cutover": false, "cutover and rollback": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newTwoServerSplit(t)
@@ -167,6 +169,7 @@ func TestHandoffThatBothServersLoseIsRepaired(t *testing.T) {
 }
 
 func TestSinkRefusesReadsUntilItHasWhatItShowed(t *testing.T) {
+	t.Parallel()
 	for name, losesLog := range map[string]bool{"from the log": false, "by a repair": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newTwoServerSplit(t)
@@ -295,6 +298,7 @@ func TestSourceWithoutAFenceClosesAShardWhenItJoinsTheNewOwner(t *testing.T) {
 }
 
 func TestTotalTableTakesOverFromAnEmptyShard(t *testing.T) {
+	t.Parallel()
 	for name, isFinished := range map[string]bool{"running split": false, "finished split": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newShipmentsSplit(t).start()

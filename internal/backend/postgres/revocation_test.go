@@ -58,6 +58,7 @@ func TestMigrationFailsIfAWriteSideKeepsARevokedGrant(t *testing.T) {
 }
 
 func TestRepeatedRevokeEndsAnInheritedSchemaGrant(t *testing.T) {
+	t.Parallel()
 	const grants = "; GRANT SELECT ON shipments TO pg_checkpoint; GRANT USAGE ON SCHEMA public TO pg_checkpoint; "
 	for grantee, setup := range map[string]string{
 		"PUBLIC":            "",

@@ -18,6 +18,7 @@ import (
 )
 
 func TestLastKnownSideIsTheShardOfAnySpellingOfTheKey(t *testing.T) {
+	t.Parallel()
 	for keyType, test := range map[string]struct{ value, spelling string }{
 		"uuid":     {"md5(n::text)::uuid", "unnest(ARRAY[upper(id::text), replace(id::text, '-', ''), '{' || id || '}'])"},
 		"int":      {"n", "unnest(ARRAY['0' || id, '+' || id, ' ' || id, id::text])"},

@@ -86,6 +86,7 @@ func startSplitWithStandby(t *testing.T, settings ...string) (*twoServerSplit, *
 const enableFeedback = "ALTER SYSTEM SET hot_standby_feedback = on"
 
 func TestScansAvoidAStandbyOnWhichTheyWouldConflictWithTheReplay(t *testing.T) {
+	t.Parallel()
 	for name, settings := range map[string][]string{
 		"no feedback":  nil,
 		"remote_apply": {enableFeedback, "ALTER ROLE ALL SET synchronous_commit = remote_apply"},

@@ -7,6 +7,7 @@ import (
 
 // The statistics say that the table is empty, so each of its indexes seems to find a row at once.
 func TestSinkFindsRowsByThePrimaryKeyWhateverItsStatistics(t *testing.T) {
+	t.Parallel()
 	const columns = "CREATE TABLE loads (account bigint NOT NULL, id bigint, status text NOT NULL, " +
 		"region int DEFAULT 1, PRIMARY KEY (%s))"
 	for name, definition := range map[string]string{

@@ -49,6 +49,7 @@ func checkValuesAreReissued(t *testing.T, restoresShards, losesHandoff, savesChe
 }
 
 func TestRestoredSequencesPassTheirCheckpoints(t *testing.T) {
+	t.Parallel()
 	for _, restoresShards := range []bool{false, true} {
 		t.Run(fmt.Sprint("restoresShards=", restoresShards), func(t *testing.T) {
 			if checkValuesAreReissued(t, restoresShards, true, true) {

@@ -31,6 +31,7 @@ func (s *split) insertOrders(pool *pgxpool.Pool) {
 const distinctValuesQuery = "SELECT (count(*), count(DISTINCT id), count(DISTINCT code), count(DISTINCT number)) FROM orders"
 
 func TestServerThatLosesAHandoffIssuesNoSequenceValueTwice(t *testing.T) {
+	t.Parallel()
 	for _, restoresShards := range []bool{false, true} {
 		t.Run(fmt.Sprint("restoresShards=", restoresShards), func(t *testing.T) {
 			t.Parallel()

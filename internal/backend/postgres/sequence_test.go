@@ -85,6 +85,7 @@ func TestShardsFollowAChangedSequenceDefault(t *testing.T) {
 }
 
 func TestCheckRefusesCutoverIfTheTableRejectsTheShardsValues(t *testing.T) {
+	t.Parallel()
 	for expected, setup := range map[string]string{
 		"the bounds of the partitions": `CREATE TABLE orders (id bigserial PRIMARY KEY) PARTITION BY RANGE (id);
 			CREATE TABLE first_orders PARTITION OF orders FOR VALUES FROM (0) TO (1000000)`,
@@ -142,6 +143,7 @@ func TestExhaustedSequenceThatNoDefaultCallsIsIgnored(t *testing.T) {
 }
 
 func TestUndividedSequenceThatNoDefaultCallsBlocksOnlyCutover(t *testing.T) {
+	t.Parallel()
 	for _, options := range []string{"INCREMENT -1", "MAXVALUE 9999 CYCLE", "MAXVALUE 1000000 START 900000"} {
 		t.Run(options, func(t *testing.T) {
 			s := newSplit(t, "orders", "id", "CREATE TABLE orders (id int PRIMARY KEY); CREATE SEQUENCE ids OWNED BY orders.id "+options)

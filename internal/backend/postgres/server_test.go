@@ -18,7 +18,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/system/loopback"
 )
 
-// testTimeout only ends a test that hangs. On a busy machine the parallel tests together take about 2 minutes.
+// testTimeout only ends a test that hangs.
 const testTimeout = 5 * time.Minute
 
 // testServer is a PostgreSQL process that the tests own.

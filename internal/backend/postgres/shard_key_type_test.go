@@ -7,6 +7,7 @@ import (
 )
 
 func TestSQLAndTheStreamsAgreeOnTheShardOfEachKeyType(t *testing.T) {
+	t.Parallel()
 	const times = "0044-03-15 12:00 BC,0001-12-31 BC,0001-01-01,infinity,-infinity,12345-06-07 08:09:10.5," +
 		"2020-02-29 23:59:59.000001,2021-01-01 00:00:10,2022-03-04 05:06:07.120,2023-04-05,2024-05-06,2025-06-07"
 	for keyType, values := range map[string]string{

@@ -130,6 +130,7 @@ func TestShardsOfADatabaseShareOneSlot(t *testing.T) {
 }
 
 func TestHaltedLogLeavesTheOthersOfItsDatabaseRunning(t *testing.T) {
+	t.Parallel()
 	for name, statement := range map[string]string{
 		"truncation":          "SET LOCAL tablesplit.writer = on; TRUNCATE shipments",
 		"dropped publication": "DROP PUBLICATION " + getShardMetadata(0),

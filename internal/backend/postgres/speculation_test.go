@@ -61,6 +61,7 @@ func TestSinkFollowsTheCommitsOfAnotherProcess(t *testing.T) {
 }
 
 func TestBatchRightAfterAnAlterationChangesNoRow(t *testing.T) {
+	t.Parallel()
 	for name, alteration := range map[string]string{
 		"column": "ALTER TABLE parcels ADD weight int DEFAULT 3",
 		"trigger": `CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';

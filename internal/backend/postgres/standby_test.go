@@ -63,6 +63,7 @@ func TestRetryWaitsForTheSynchronousStandby(t *testing.T) {
 }
 
 func TestCommitThatTheStandbyLacksIsNotShown(t *testing.T) {
+	t.Parallel()
 	for name, show := range map[string]func(s *split, key []byte, start uint64) error{
 		"read": func(s *split, key []byte, _ uint64) error {
 			_, err := s.total.Read(s.ctx, &change.Read{Key: key})

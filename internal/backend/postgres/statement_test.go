@@ -29,6 +29,7 @@ func (s *split) handOffShard(shard int, toShards bool) {
 
 // Each statement would change a row on the shard, and matches none in the total table's lagging copy.
 func TestStatementThatMissesItsRowOnTheWrongSideFails(t *testing.T) {
+	t.Parallel()
 	for name, expected := range map[string]string{"partial cutover": pgroute.CodeUnrouted, "full cutover": pgroute.CodeWrongSide} {
 		t.Run(name, func(t *testing.T) {
 			s, account := newShipmentsSplit(t).start(), findShardKey(0, 1)
@@ -111,6 +112,7 @@ func TestOpenTransactionDelaysOnlyItsOwnShard(t *testing.T) {
 }
 
 func TestOwnerReopensAfterARestart(t *testing.T) {
+	t.Parallel()
 	for name, statements := range map[string]string{
 		"beside a prepared transaction": "BEGIN ISOLATION LEVEL REPEATABLE READ; " + buildRowUpdate(11, "prepared") + "; PREPARE TRANSACTION 'open'",
 		"with an added column":          "ALTER TABLE shipments ADD extra int",
@@ -138,6 +140,7 @@ func (s *split) putNote(ctx context.Context, id int, note string) (change.WriteR
 }
 
 func TestLockedRowDelaysOnlyItsOwnWrite(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		statement string
 		id        int

@@ -42,6 +42,7 @@ func TestReplayFromWithinAKeyChangeContinuesThroughTheWholeRow(t *testing.T) {
 
 // The paused copy gets the key change from a replay, whose lookup follows the row's second change.
 func TestKeyChangeCostsARepairOnlyIfItsRowFollowsAHandoff(t *testing.T) {
+	t.Parallel()
 	for name, isHandoffBetween := range map[string]bool{"handoff between": true, "handoff after": false} {
 		t.Run(name, func(t *testing.T) {
 			s := newParcelKeySplit(t)

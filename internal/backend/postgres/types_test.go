@@ -11,6 +11,7 @@ import (
 )
 
 func TestTypesWithoutAPortableBinaryFormat(t *testing.T) {
+	t.Parallel()
 	for columnType, value := range map[string]string{
 		"tsquery": "", "isbn13[]": "{978-0-393-04002-9}", "seg": "1 .. 2", "report": `(calm,"a\\b")`, "regconfig": "english",
 	} {
@@ -90,6 +91,7 @@ func TestGeneratedColumnOfANotNullDomain(t *testing.T) {
 
 // Under REPLICA IDENTITY FULL, each of these would make the application's updates fail.
 func TestColumnsThatCannotBeInTheReplicaIdentity(t *testing.T) {
+	t.Parallel()
 	for name, statement := range map[string]string{
 		"virtual column": "ALTER TABLE shipments ADD doubled bigint GENERATED ALWAYS AS (2 * shipment_id) VIRTUAL",
 		"column list":    "CREATE PUBLICATION warehouse FOR TABLE shipments (shipment_id, account_id)",
@@ -122,6 +124,7 @@ func TestColumnsThatCannotBeInTheReplicaIdentity(t *testing.T) {
 
 // The first release derived such a schema.
 func TestSchemaWithBytesKeepsTheBinaryFormat(t *testing.T) {
+	t.Parallel()
 	for _, lastType := range []string{"interval", "tsquery"} {
 		t.Run(lastType, func(t *testing.T) {
 			s := newSplit(t, "parcels", "id", `CREATE TYPE mood AS ENUM ('calm');
