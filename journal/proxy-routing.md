@@ -87,9 +87,12 @@ and after (`definition.sql`). `migrate` without a file cannot see a `REVOKE`, so
 - Servers with one password have different SCRAM salts. The proxy compares the verifiers, and otherwise asks for the password.
 - A change of the shard key fails its foreign key before the fence's trigger runs.
 - Tests with other applications found that a routine's `SET LOCAL` and a role's defaults did not reach the shards.
+- A sequence makes `id` unique only until a client gives a value. Such an insert now pays R26's wait and a lookup. A row
+  with a generated shard key goes to the shard of its unique value's hash, where one index decides between concurrent inserts.
+- A policy can hide a parent and not its children, so a miss of the parent is confirmed in the child.
 
 ## Open
 
-- An insert with an explicit `id` that another shard has succeeds. Looking each one up would cost R26's wait per insert.
-- A lookup of children reads their parent, so a policy that hides only the parent hides them too.
-- Only the proxy whose wait for a reference table has failed holds back its reads. Others can show the old row meanwhile.
+- Two concurrent inserts of one explicit `id` into two shards both succeed. That needs a lock across shards.
+- If a shard stops following between a write of a reference table and its commit, only that proxy holds back its reads.
+- Reads across shards wait for a whole migration, which took 7 to 10 s on the busy machine, and once over 30 s.

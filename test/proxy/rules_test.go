@@ -25,6 +25,14 @@ const rulesSchema = `CREATE FUNCTION add_note(id int8) RETURNS void LANGUAGE plp
 	CREATE FUNCTION set_memory() RETURNS void LANGUAGE plpgsql AS $$ BEGIN SET LOCAL work_mem = '6MB'; END $$;
 	CREATE TABLE labels (id int8 PRIMARY KEY, shipment_id int8 NOT NULL REFERENCES shipments DEFERRABLE);
 	INSERT INTO labels SELECT id, id FROM shipments;
+	ALTER TABLE accounts ADD name text UNIQUE;
+	UPDATE accounts SET name = 'old' || id;
+	CREATE TABLE boxes (id int8 PRIMARY KEY, account_id int8 NOT NULL);
+	CREATE TABLE parts (id int8 PRIMARY KEY, box_id int8 NOT NULL REFERENCES boxes, account_id int8 NOT NULL);
+	INSERT INTO boxes SELECT id, id FROM accounts;
+	INSERT INTO parts SELECT id, id, id FROM accounts;
+	ALTER TABLE boxes ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+	CREATE POLICY hidden ON boxes USING (false);
 	SELECT setval('accounts_id_seq', 100), setval('shipments_id_seq', 100), setval('events_id_seq', 100)`
 
 // sqlClient runs texts in which {a} and {b} are accounts of two shards. Each also is the id of one of their shipments.
@@ -98,7 +106,8 @@ func TestRoutingRules(t *testing.T) {
 	t.Parallel()
 	c := createFreightServers(t)
 	runSQL(t, c.sourceURL, freightSchema+";"+rulesSchema)
-	c.startNodes(false, append([]string{"--colocate", "labels"}, freightGroupFlags...)...)
+	tables := []string{"--colocate", "labels", "--colocate", "boxes", "--colocate", "parts"}
+	c.startNodes(false, append(tables, freightGroupFlags...)...)
 	runCase := func(name string, run func(client sqlClient)) {
 		t.Run(name, func(t *testing.T) {
 			connection := must(pgx.Connect(t.Context(), c.proxyURL))
@@ -235,6 +244,35 @@ func TestRoutingRules(t *testing.T) {
 			"SELECT currval(pg_get_serial_sequence('events', 'id')) = lastval() => t",
 			"SET CONSTRAINTS labels_shipment_id_fkey IMMEDIATE", "SELECT count(*) FROM events WHERE shipment_id IS NULL => 0",
 			"SELECT count(*) FROM events WHERE 1 = 0 => 0", "ROLLBACK")
+	})
+	runCase("a unique value is not inserted into a second shard", func(client sqlClient) {
+		client.run("INSERT INTO shipments (id, account_id) VALUES ({a}, {b}) => 23505",
+			"INSERT INTO shipments (id, account_id) SELECT {a}, {b} => TS005", "INSERT INTO accounts (name) VALUES ('new')")
+		for account := range accountCount {
+			client.run(fmt.Sprintf("INSERT INTO accounts (name) VALUES ('old%d') => 23505", account),
+				"INSERT INTO accounts (name) VALUES ('new') => 23505")
+		}
+		// No lookup sees an uncommitted row, so only one shard's index can make the second insert wait.
+		client.run("BEGIN", "INSERT INTO accounts (name) VALUES ('open')")
+		other := sqlClient{client.T, c.connect(c.proxyURL)}
+		other.requireWait("INSERT INTO accounts (name) VALUES ('open')")
+		other.requireWait("INSERT INTO accounts (name) VALUES ('open') ON CONFLICT DO NOTHING")
+		client.run("ROLLBACK")
+	})
+	runCase("a lookup finds what the statement would", func(client sqlClient) {
+		for account := range accountCount {
+			client.run(fmt.Sprintf("SELECT s.count FROM shipments s WHERE id = %d => 1", account+accountCount*3),
+				fmt.Sprintf("DELETE FROM parts WHERE box_id = %d => DELETE 1", account))
+		}
+	})
+	runCase("a chained commit of a reference table reaches the shards", func(client sqlClient) {
+		other := sqlClient{client.T, c.connect(c.proxyURL)}
+		client.run("BEGIN")
+		for rate := range 5 {
+			client.run(fmt.Sprint("UPDATE carriers SET rate = ", rate), "COMMIT AND CHAIN")
+			other.run(fmt.Sprint("SELECT rate FROM shipments s JOIN carriers c ON c.id = carrier_id WHERE s.id = {a} => ", rate))
+		}
+		client.run("COMMIT")
 	})
 	runCase("SQL's PREPARE", func(client sqlClient) {
 		client.run("PREPARE weigh (int8, int8) AS UPDATE shipments SET weight = $2 WHERE id = $1 RETURNING weight",

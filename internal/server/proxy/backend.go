@@ -32,15 +32,21 @@ func (s *session) forwardReplies(server *serverConnection) (isServerWaiting bool
 	}
 	if len(server.replies) > 0 && s.routing.attempt.state == attemptPassed {
 		var hasChangedDefinition, hasChangedReferences bool
-		if routing := &s.routing; isServerWaiting && server.forwardsMessage && server.status == pgwire.StatusIdle {
+		isIdle := isServerWaiting && server.forwardsMessage && server.status == pgwire.StatusIdle
+		if routing := &s.routing; isIdle || server.hasCommitted {
 			hasChangedDefinition, hasChangedReferences = routing.hasChangedDefinition, routing.hasChangedReferences
-			routing.hasChangedDefinition, routing.hasChangedReferences = false, false
+			// After AND CHAIN, or within a batch, the changes may also be those of the next transaction.
+			routing.hasChangedDefinition = hasChangedDefinition && !isIdle
+			routing.hasChangedReferences = hasChangedReferences && !isIdle
 		}
+		server.hasCommitted = false
 		s.isReplying = true
 		s.mutex.Unlock()
 		if hasChangedDefinition || hasChangedReferences {
 			notice := s.proxy.followCommit(hasChangedDefinition, hasChangedReferences)
-			server.replies = slices.Insert(server.replies, max(len(server.replies)-readyForQueryLength, 0), notice...)
+			if isIdle {
+				server.replies = slices.Insert(server.replies, max(len(server.replies)-readyForQueryLength, 0), notice...)
+			}
 		}
 		writeErr := s.socket.Write(server.replies)
 		s.mutex.Lock()
@@ -91,6 +97,7 @@ func (s *session) handleReply(server *serverConnection, frame pgwire.Frame) (isF
 		}
 	case pgwire.CommandComplete, pgwire.EmptyQueryResponse, pgwire.PortalSuspended:
 		server.isCopyingIn = false
+		server.hasCommitted = server.hasCommitted || isForwarded && string(frame.GetBody()) == "COMMIT\x00"
 		if frame.Type == pgwire.CommandComplete && head.text != nil {
 			s.applyDeallocation(server, head, frame.GetBody())
 		}

@@ -95,9 +95,6 @@ func (s *session) runEnd(found *subject) error {
 	if err := s.sendUnit(found, destination{side: cmp.Or(found.side, target)}); err != nil {
 		return err
 	}
-	if err := s.followCommitInBatch(); err != nil {
-		return err
-	}
 	if !plan.Has(route.Chains) {
 		return s.endTransaction(isCommit)
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/maphash"
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -139,7 +138,7 @@ func (s *session) chooseForNewKey(found *subject, d decider) (destination, error
 	if isNamed || err != nil {
 		return chooseUnlessFailed(d, found.plan, shard, err)
 	}
-	shard, isFound := d.findAnyShard(rand.IntN(len(d.shards)), func(*side) bool { return true })
+	shard, isFound := d.findAnyShard(s.chooseNewShard(), func(*side) bool { return true })
 	if !isFound {
 		return destination{}, route.ErrTwoSides
 	}

@@ -150,6 +150,9 @@ func (s *session) chooseByLookup(found *subject, d decider) (destination, error)
 			shards = addShard(shards, shard)
 		}
 	}
+	if len(shards) == 0 && plan.Has(route.GeneratesKey) {
+		return s.chooseForNewKey(found, d)
+	}
 	if len(shards) == 0 {
 		return d.chooseAny(plan, s.routing.lastShard)
 	}
@@ -221,11 +224,21 @@ func (s *session) locateRows(
 	if err := s.awaitTotal(&route.Plan{Kind: route.Lookup, Tables: []*route.Table{lookup.Table}}); err != nil {
 		return nil, false, err
 	}
-	located, _, err = s.queryShards(total, lookup)
+	if located, count, err = s.queryShards(total, lookup); err != nil {
+		return nil, false, err
+	}
+	// A policy can hide a parent from the client, and not its children.
+	for index := 0; index < len(s.routing.target.Children) && count < rowCount; index++ {
+		ofChildren, _, err := s.queryShards(total, &s.routing.target.Children[index])
+		if err != nil {
+			return nil, false, err
+		}
+		located = append(located, ofChildren...)
+	}
 	for _, shard := range located {
 		shards = addShard(shards, shard)
 	}
-	return shards, true, err
+	return shards, true, nil
 }
 
 var arrayElementEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)

@@ -167,23 +167,6 @@ var errUncheckedDDL = &route.Refusal{
 	Fix:    "Send it apart from COPY, and with its Execute right after its Bind, or run it with `tablesplit migrate`.",
 }
 
-// followCommitInBatch is followCommit for a COMMIT after which the session is not idle, as with AND CHAIN.
-func (s *session) followCommitInBatch() error {
-	routing := &s.routing
-	if !routing.hasChangedDefinition && !routing.hasChangedReferences {
-		return nil
-	}
-	if err := s.awaitReplies(); err != nil {
-		return err
-	}
-	hasChangedDefinition, hasChangedReferences := routing.hasChangedDefinition, routing.hasChangedReferences
-	routing.hasChangedDefinition, routing.hasChangedReferences = false, false
-	return s.runUnlocked(func() error {
-		s.proxy.followCommit(hasChangedDefinition, hasChangedReferences)
-		return nil
-	})
-}
-
 // followCommit returns the notice that precedes the end of a transaction, once the shards have what that has changed
 // on the source. It runs without the session's mutex.
 func (p *Proxy) followCommit(hasChangedDefinition, hasChangedReferences bool) (notice []byte) {
@@ -196,6 +179,7 @@ func (p *Proxy) followCommit(hasChangedDefinition, hasChangedReferences bool) (n
 	}
 	if _, hasLease := p.source.Ownership.GetLast(); hasChangedReferences && !hasLease {
 		if _, _, err := p.waits.references.Await(nil); err != nil {
+			p.waits.areReferencesBehind.Store(true)
 			failures = errors.Join(failures, fmt.Errorf("a shard lacks the change of a reference table: %w", err))
 		}
 	}

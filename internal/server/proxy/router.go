@@ -237,7 +237,8 @@ func (s *session) continuesOnServer(subject *subject) bool {
 	}
 	plan := subject.plan
 	if plan.Kind != route.Keyed || plan.Has(route.GeneratesKey|route.DeclaresCursor|route.AssignsKey) ||
-		subject.unit.isPartial || s.resolveTarget(subject) != nil {
+		subject.unit.isPartial || s.resolveTarget(subject) != nil ||
+		len(s.routing.target.InsertedValues) > 0 && !server.side.isSource() {
 		return false
 	}
 	if _, hasLease := s.proxy.source.Ownership.GetLast(); hasLease {

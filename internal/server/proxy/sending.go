@@ -24,6 +24,13 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 			return err
 		}
 	}
+	if found.plan.Has(route.WritesReference) && s.routing.ownership.IsDivided &&
+		!s.routing.transaction.hasWrittenReference {
+		// While a shard cannot follow, the write fails here. After its commit nothing could hide the old rows everywhere.
+		if _, err := s.awaitStreams(s.proxy.waits.references); err != nil {
+			return err
+		}
+	}
 	if chosen.awaitsTotal {
 		if err := s.awaitTotal(found.plan); err != nil {
 			return err

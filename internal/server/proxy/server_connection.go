@@ -37,6 +37,8 @@ type serverConnection struct {
 	replies []byte
 	// forwardsMessage applies to the continuations of the current reply.
 	forwardsMessage bool
+	// hasCommitted means that replies has the end of the client's COMMIT.
+	hasCommitted bool
 	// hasNewParameters means that upstream.Parameters may differ from what the owner's client was told.
 	hasNewParameters bool
 

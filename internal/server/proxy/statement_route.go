@@ -125,6 +125,9 @@ func (s *session) tryDivided(subject *subject) error {
 	if err != nil || chosen.side == nil {
 		return err
 	}
+	if err := s.requireUniqueValues(subject, chosen); err != nil {
+		return err
+	}
 	return s.sendUnit(subject, chosen)
 }
 

@@ -91,7 +91,7 @@ func (s *session) sleep(delay time.Duration) error {
 // streamWaits shares each wait for the streams between all sessions that need it.
 type streamWaits struct {
 	total, heldTables, references *source.SharedWait[*heldTables]
-	// areReferencesBehind means that the last wait for the reference tables has failed.
+	// areReferencesBehind means that the wait after a commit has failed, and none has succeeded since.
 	areReferencesBehind atomic.Bool
 	lastHeldTables      atomic.Pointer[heldTables]
 }
@@ -118,7 +118,9 @@ func (p *Proxy) initializeWaits() {
 	p.waits.total, p.waits.heldTables = share(Streams.AwaitTotal), share(Streams.ListHeldTables)
 	p.waits.references = source.NewSharedWait(func() (*heldTables, error) {
 		err := p.retryCatchUp(p.options.Streams.AwaitReferences)
-		p.waits.areReferencesBehind.Store(err != nil)
+		if err == nil {
+			p.waits.areReferencesBehind.Store(false)
+		}
 		return nil, err
 	})
 }

@@ -55,6 +55,7 @@ func AppendError(output []byte, severity string, err error) []byte {
 	return AppendEncoded(output, &pgproto3.ErrorResponse{
 		Severity: severity, SeverityUnlocalized: severity, Code: known.Code,
 		Message: known.Message, Detail: known.Detail, Hint: known.Hint, Routine: known.Routine,
+		SchemaName: known.SchemaName, TableName: known.TableName, ConstraintName: known.ConstraintName,
 	})
 }
 

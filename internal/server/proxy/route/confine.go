@@ -20,11 +20,14 @@ func (o *occurrence) getOperand(column *Column) *operand {
 
 // binding has the constants by which an occurrence is confined.
 type binding struct {
-	keys    []value
-	lookups []lookupPlan
+	// children is as in Target.
+	children []lookupPlan
+	keys     []value
+	lookups  []lookupPlan
 }
 
 func (b *binding) add(other *binding) {
+	b.children = append(b.children, other.children...)
 	b.keys = append(b.keys, other.keys...)
 	for _, lookup := range other.lookups {
 		const maxSearchedCount = 16
@@ -55,7 +58,7 @@ func (a *analysis) confineOccurrences() *Refusal {
 			return newUnconfinedRefusal(current.table, current.isInserted)
 		}
 	}
-	a.plan.keys, a.plan.lookups = total.keys, total.lookups
+	a.plan.keys, a.plan.lookups, a.plan.children = total.keys, total.lookups, total.children
 	// Another command can have a result or an effect although no row satisfies its WHERE.
 	isDirect = isDirect && a.lexemes[0].matches("select", "update", "delete")
 	if isDirect && len(total.keys) == 0 && len(total.lookups) == 1 {
@@ -145,7 +148,11 @@ func (a *analysis) bindLocator(target *occurrence, candidate locator, equalities
 		return &binding{keys: values[0]}
 	}
 	lookup := lookupPlan{table: candidate.target, columns: candidate.targetColumns, values: values}
-	return &binding{lookups: []lookupPlan{lookup}}
+	found := &binding{lookups: []lookupPlan{lookup}}
+	if !candidate.isOwn && !target.isInserted {
+		found.children = []lookupPlan{{table: target.table, columns: candidate.columns, values: values}}
+	}
+	return found
 }
 
 // isConfining reports whether each alternative of other determines a shard when it equals column of candidate.

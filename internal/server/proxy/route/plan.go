@@ -161,6 +161,7 @@ type Plan struct {
 	rewrites                 []rewrite
 	keys, assignedKeys       []value
 	lookups, assignedParents []lookupPlan
+	insertedValues, children []lookupPlan
 	// arguments has those of an EXECUTE, or the literal of a SET. settingValue is a SET's value that is no literal.
 	arguments    []value
 	settingValue string
@@ -201,6 +202,11 @@ type Target struct {
 	AssignedKeys []string
 	// AssignedParents has the rows whose key an AssignsKey takes, where `prepare` has added the shard key.
 	AssignedParents []RowLookup
+	// InsertedValues has the values that an INSERT gives to unique keys without the shard key. IsDirect then means that
+	// it inserts that one value for certain.
+	InsertedValues []RowLookup
+	// Children has the rows themselves that Lookups name by their parent. Their Columns are not a unique key.
+	Children []RowLookup
 }
 
 // RowLookup names the rows of Table in which each of Columns has one of its Values. Columns is a unique key. For a

@@ -137,6 +137,8 @@ func (s Statement) Resolve(parameters []Parameter, target *Target) error {
 	target.Lookups = reader.appendLookups(target.Lookups, s.lookups)
 	err := reader.err
 	target.AssignedKeys = reader.appendTexts(target.AssignedKeys, s.assignedKeys, keyColumn)
+	target.InsertedValues = reader.appendLookups(nil, s.insertedValues)
+	target.Children = reader.appendLookups(nil, s.children)
 	target.AssignedParents = reader.appendLookups(nil, s.assignedParents)
 	return err
 }

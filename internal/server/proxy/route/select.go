@@ -75,7 +75,7 @@ func (a *analysis) analyzeSelect(statement *ast.SelectStmt, outer *scope) *relat
 		a.walk(statement.WhereClause, level)
 		filter := a.getCondition(statement.WhereClause, level)
 		level.addCondition(filter)
-		if !a.mayAggregate(statement) {
+		if !a.mayAggregate(statement, level) {
 			result.condition = filter
 		}
 		for _, item := range level.items {
@@ -93,17 +93,42 @@ func (a *analysis) analyzeSelect(statement *ast.SelectStmt, outer *scope) *relat
 }
 
 // mayAggregate reports whether a query can return a row although no input row satisfies its WHERE.
-func (a *analysis) mayAggregate(statement *ast.SelectStmt) bool {
+func (a *analysis) mayAggregate(statement *ast.SelectStmt, level *scope) bool {
 	hasCall := false
 	clauses := []any{statement.TargetList, statement.SortClause, statement.DistinctClause, statement.WindowClause}
 	a.visitNodes(reflect.ValueOf(clauses), func(node ast.Node) bool {
-		switch node.(type) {
+		switch expression := node.(type) {
 		case *ast.FuncCall, *ast.JsonObjectAgg, *ast.JsonArrayAgg:
 			hasCall = true
+		case *ast.ColumnRef:
+			// s.count is count(s), unless s has such a column.
+			names := a.getNames(expression.Fields)
+			if tableName, name := splitName(names); len(names) > 1 && a.catalog.hasFunction(name) {
+				owner := level.findRelation(tableName)
+				hasCall = hasCall || owner == nil || owner.findColumn(name) == nil && (owner.occurrence != nil ||
+					!a.catalog.hasColumn(name))
+			}
+		case *ast.A_Indirection:
+			hasCall = hasCall || slices.ContainsFunc(getItems(expression.Indirection), func(field ast.Node) bool {
+				_, isName := field.(*ast.String)
+				return isName
+			})
 		}
 		return !hasCall
 	})
 	return hasCall || statement.HavingClause != nil || len(getItems(statement.GroupClause)) > 0
+}
+
+func (c *Catalog) hasFunction(name string) bool { return len(c.objects[objectKey{Function, name}]) > 0 }
+
+// hasColumn reports whether any table of the group has the column.
+func (c *Catalog) hasColumn(name string) bool {
+	for _, table := range c.tables {
+		if table.GetColumn(name) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (a *analysis) addLocks(clause *ast.LockingClause, result *relation, level *scope) {

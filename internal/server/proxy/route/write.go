@@ -75,13 +75,19 @@ func (a *analysis) analyzeInsert(statement *ast.InsertStmt, outer *scope) *relat
 	if target.occurrence != nil {
 		inserted = a.mapInsertedColumns(target.occurrence.table, getItems(statement.Cols), rows, statement.Override)
 		a.addInsertion(target.occurrence, inserted)
+		isCertain := !slices.ContainsFunc(a.lexemes, func(l lexeme) bool { return l.matches("select", "conflict") })
+		for _, lookup := range a.listConflictLookups(target.occurrence.table, nil, inserted) {
+			lookup.isDirect = isCertain
+			a.plan.insertedValues = append(a.plan.insertedValues, lookup)
+		}
 	}
 	if conflict := statement.OnConflictClause; conflict != nil {
 		if target.occurrence == nil && conflict.Action == ast.ONCONFLICT_UPDATE {
 			a.openTable(statement.Relation, OnUpdate)
 		}
 		if target.occurrence != nil {
-			a.addConflictLookups(target.occurrence.table, conflict.Infer, inserted)
+			lookups := a.listConflictLookups(target.occurrence.table, conflict.Infer, inserted)
+			a.plan.lookups = append(a.plan.lookups, lookups...)
 		}
 		excluded := &relation{name: "excluded", isOpen: true}
 		conflictLevel := a.mergeScopes(outer, level, &scope{named: []*relation{excluded}})
@@ -151,9 +157,11 @@ func (t *Table) isUnique(column *Column) bool {
 	})
 }
 
-// addConflictLookups looks for the conflicting rows that could be in another shard than the new ones. A value that is
+// listConflictLookups looks for the conflicting rows that could be in another shard than the new ones. A value that is
 // not a constant is left to the relaxed constraint.
-func (a *analysis) addConflictLookups(table *Table, arbiter *ast.InferClause, inserted map[*Column]*operand) {
+func (a *analysis) listConflictLookups(
+	table *Table, arbiter *ast.InferClause, inserted map[*Column]*operand,
+) (lookups []lookupPlan) {
 	for _, key := range table.UniqueKeys {
 		if !a.isArbiter(key, arbiter) || slices.ContainsFunc(table.locators, func(other locator) bool {
 			return !other.isOwn && !slices.ContainsFunc(other.columns, func(column *Column) bool {
@@ -169,9 +177,10 @@ func (a *analysis) addConflictLookups(table *Table, arbiter *ast.InferClause, in
 			}
 		}
 		if len(lookup.values) == len(key.Columns) {
-			a.plan.lookups = append(a.plan.lookups, lookup)
+			lookups = append(lookups, lookup)
 		}
 	}
+	return lookups
 }
 
 func (a *analysis) isArbiter(key UniqueKey, arbiter *ast.InferClause) bool {
