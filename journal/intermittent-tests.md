@@ -88,3 +88,8 @@ The test now retries after that error, and still needs one attempt that waits be
 `TestRestoredFinishedShardAsksOtherNodesWithoutTheController` failed in 2 of 24 runs on contended cores. It waited for a message with
 epoch 3, but the takeover had reached epoch 5, and the shard rightly waited for that. The test now accepts any later epoch, and still
 requires that the shard refuses a write. Nobody else has reviewed this change.
+
+## A host that withholds half of the CPU time
+With 50 to 60% steal time, `make test` on 32 cores reached a load average of 300 to 470. Random fault workloads and one
+OpenSearch test then timed out, with no anomaly. The controller's elections reached term 77 in one of them. Moving the
+temporary directory into memory ended the waits for the disk, but not the timeouts. `nproc` cannot see steal time.

@@ -95,7 +95,14 @@ Per updated row of the 600,000-row case, in µs of CPU, from three runs of 100,0
 
 So the statement stays. **R20's bound is still missed on this machine:** the update took 4.8 to 5.7 s, and
 the lag was 11.7 to 13.3 s, or 2.3 times as long, against 2.7 to 3.7 before. In one run the source used 5.3 s of CPU. The
-sink began after 0.6 s, used 8.6 s, and waited 2.5 s for a core, so an idle machine may meet the bound. That was not run.
+sink began after 0.6 s, used 8.6 s, and waited 2.5 s for a core, and an idle machine is at the bound.
+These are the seconds on the source and of lag, from alternating runs on an idle 32-core AMD EPYC VM:
+
+| Commit | Runs | Within twice the duration |
+|---|---|---|
+| f9125fb | 5.3, 12.6; 3.5, 10.6; 4.8, 11.9 | 0 of 3 |
+| b31851f | 3.7, 7.0; 3.7, 7.6; 6.3, 10.6 | 2 of 3 |
+
 What is left is to start before the commit, with pgoutput's `streaming`, or to use the last statement where `EXPLAIN`
 shows the primary key.
 
