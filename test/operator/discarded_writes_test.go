@@ -117,6 +117,8 @@ func TestRepairAndRebuildOnPostgreSQLSaveRowsThatTheWriteSideLacks(t *testing.T)
 	s.run(0, "", "wait --until caught-up")
 	otherAccount := shards[1].runSQL("SELECT min(account_id) FROM shipments")
 	shards[0].runSQL(marker + "INSERT INTO shipments (shipment_id, account_id) VALUES (202, " + otherAccount + ")")
+	s.run(1, "misplaced", "verify --repair")
+	s.run(0, "of shard 1 in shard/0 (misplaced)", "status")
 	s.run(1, "belongs to shard 1", "rebuild shard/0")
 	if count := shards[0].runSQL("SELECT count(*) FROM shipments WHERE shipment_id = 202"); count != "1" {
 		t.Fatalf("shard 0 has %s rows with shipment_id 202 after the refused rebuild, expected 1", count)
@@ -194,22 +196,25 @@ func TestReplicaThatLostRowsUnderTheFirstReleaseIsRebuiltBeforeItServes(t *testi
 	s.requireRows(map[string]int{"first": 50})
 }
 
+// copySourceServer restarts the source's server, and meanwhile copies its data directory between two suffixes.
+func (s *recoverySession) copySourceServer(fromSuffix, toSuffix string) {
+	server := s.cluster.Config.PostgreSQL.LocalServers[0]
+	directory := s.cluster.Config.ResolvePath(server.DataDirectory)
+	from, to := directory+fromSuffix, directory+toSuffix
+	s.require(s.cluster.KillNodes(server.Name))
+	// cp keeps the owner and the modes that the server requires.
+	s.require(errors.Join(os.RemoveAll(to), exec.Command("cp", "-a", from, to).Run()))
+	s.require(s.cluster.Start(s.Context()))
+}
+
 func TestIndexSavesTheWritesThatARestoredPostgreSQLSourceHasLost(t *testing.T) {
 	session, source, _ := startSessionOnPostgreSQL(t)
 	s := &recoverySession{session: session}
 	s.runCommands("start", "wait --until ready")
-	server := s.cluster.Config.PostgreSQL.LocalServers[0]
-	directory := s.cluster.Config.ResolvePath(server.DataDirectory)
-	// cp keeps the owner and the modes that the server requires.
-	copyServer := func(from, to string) {
-		s.require(s.cluster.KillNodes(server.Name))
-		s.require(errors.Join(os.RemoveAll(to), exec.Command("cp", "-a", from, to).Run()))
-		s.require(s.cluster.Start(t.Context()))
-	}
-	copyServer(directory, directory+".backup")
+	s.copySourceServer("", ".backup")
 	source.runSQL("UPDATE shipments SET status = 'later' WHERE shipment_id <= 5")
 	s.waitForIndexedRows("later", 5)
-	copyServer(directory+".backup", directory)
+	s.copySourceServer(".backup", "")
 	s.waitForProblemText("has lost acknowledged writes")
 	s.waitForIndexedRows("later", 0)
 	// Each partition has a file of its own, which precedes its repair.

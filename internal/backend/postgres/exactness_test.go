@@ -2,9 +2,9 @@ package postgres_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/split/handoff"
@@ -85,15 +85,16 @@ func TestVerifyReportsAValueThatTheCopyHasChanged(t *testing.T) {
 func TestComparisonFailsOnARowOfAnotherShard(t *testing.T) {
 	s := newShipmentsSplit(t).start()
 	s.exec(s.shards[0], fmt.Sprintf("SET LOCAL tablesplit.writer = 'on'; INSERT INTO shipments VALUES (999, %d)", findShardKey(1, 0)))
-	s.waitUntil(func() error {
-		report, err := verify.Run(s.ctx, verify.Options{Topology: s.topology, RangeBytes: 1 << 20, Timeout: 2 * time.Second})
-		if err == nil {
-			t.Fatalf("verify returned %+v, expected an error", report)
-		} else if strings.Contains(err.Error(), "belongs to shard 1") {
-			return nil
+	for _, repairs := range []bool{false, true} {
+		report, err := verify.Run(s.ctx, verify.Options{Topology: s.topology, RangeBytes: 1 << 20, Repair: repairs})
+		isMisplaced := func(d verify.Difference) bool {
+			return d.Kind == verify.KindMisplaced && d.Target == "shard/0" && d.Shard == 1 && !d.IsRepaired
 		}
-		return err
-	})
+		if err != nil || report.HasPassed() || !slices.ContainsFunc(report.Differences, isMisplaced) {
+			t.Fatalf("verify with Repair %t returned %+v and error %v, expected a misplaced row", repairs, report, err)
+		}
+	}
+	s.assertQuery(s.shards[0], "SELECT count(*)::text FROM shipments WHERE shipment_id = 999", "1")
 }
 
 func TestScanFailsIfTheIndexMissesARow(t *testing.T) {

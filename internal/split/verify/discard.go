@@ -54,7 +54,7 @@ func (p *patcher) saveExtraRows(ctx context.Context, target *change.Target) erro
 		return err
 	}
 	switch err := p.failures[target]; {
-	case errors.Is(err, change.ErrForeignRow):
+	case errors.As(err, new(*change.ForeignRowError)):
 		return err
 	case failure.Is(err, failure.Halted), failure.Is(err, failure.Corrupt):
 		return errUnreadableSink

@@ -116,6 +116,8 @@ const (
 	KindStale Kind = "stale"
 	// KindCorrupt is a row with other contents, or with a version that the write side never had.
 	KindCorrupt Kind = "corrupt"
+	// KindMisplaced is a row of another shard. It may be the only copy, so no repair deletes it.
+	KindMisplaced Kind = "misplaced"
 )
 
 // Difference is one row that one replica has wrong.
@@ -166,6 +168,13 @@ func (c *comparer) describeDifferences(confirmed, unrepaired []suspect) Findings
 		findings.Differences = append(findings.Differences, difference)
 	}
 	return findings
+}
+
+// describeForeignRow returns the difference for which the read of a table has stopped.
+func describeForeignRow(foreign *change.ForeignRowError) Findings {
+	name := foreign.Log.String()
+	difference := Difference{Key: foreign.Key, Shard: foreign.Shard, Target: name, Replica: name, Kind: KindMisplaced}
+	return Findings{DifferenceCount: 1, Differences: []Difference{difference}}
 }
 
 func (c *comparer) isWriteSide(s *suspect) bool { return s.view.target.Log == c.owners[s.shard] }

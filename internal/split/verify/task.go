@@ -60,6 +60,10 @@ func RunTask(ctx context.Context, topology *change.Topology, task Task) (Result,
 	if overflow, ok := errors.AsType[*overflowError](err); ok {
 		return Result{Remaining: overflow.split(task.Range)}, nil
 	}
+	if foreign, ok := errors.AsType[*change.ForeignRowError](err); ok {
+		// The row is in a write side, so the total table has not been compared in this range.
+		return Result{Findings: describeForeignRow(foreign), HasTotalDifference: true}, nil
+	}
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w (%w)", err, context.Cause(ctx))
 	}
@@ -89,6 +93,10 @@ func compareRange(ctx context.Context, topology *change.Topology, task Task) (Re
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			if foreign, ok := errors.AsType[*change.ForeignRowError](err); ok {
+				findings.add(describeForeignRow(foreign))
+				return nil
+			}
 			if task.maySkipReplica(groupContext, err) {
 				unread[replica], unreadErr = err, err
 				return nil
@@ -106,7 +114,7 @@ func compareRange(ctx context.Context, topology *change.Topology, task Task) (Re
 		return Result{}, err
 	}
 	if len(unread) > 0 {
-		if len(confirmed) > 0 {
+		if len(confirmed) > 0 || findings.DifferenceCount > 0 {
 			return Result{}, unreadErr
 		}
 		pending, err := c.listPendingTargets(views, unread)

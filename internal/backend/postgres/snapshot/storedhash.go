@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -74,7 +75,8 @@ func (h storedHashes) addRows(ctx context.Context, v *view, comparison *change.C
 	_, err := pgx.ForEachRow(rows, []any{&key, &digest}, func() error {
 		shard := v.ComputeShard(key)
 		if s.Options.Log >= 0 && shard != int(s.Options.Log) {
-			return fmt.Errorf("%w: %w", change.ErrForeignRow, failure.New(failure.Halted,
+			foreign := &change.ForeignRowError{Key: bytes.Clone(key), Shard: shard, Log: s.Options.Log}
+			return fmt.Errorf("%w: %w", foreign, failure.New(failure.Halted,
 				"the table of %s has row %s, which belongs to shard %d. Move the row to that shard's write side",
 				s.Name, v.Schema.FormatKey(key), shard))
 		}
