@@ -16,3 +16,8 @@ A restarted reader started again from 0. Searches and exports showed nothing.
 The fraction counted a range as copied once its first key was, and 40,000 narrow rows are one range: 100% after the first throttled task.
 It now counts whole ranges, of a second split into 500 that is made only if a pass has under 50 ranges and lasts over 0.5 s.
 Interpolating in key space was rejected, because it is wrong for text and sparse keys. The sinks' row counts were rejected, because PostgreSQL's are late estimates.
+
+## A silent write side
+An idle log of the built-in store was probed every 2 s, and had 1 s to answer, so a log that was cut off showed a lag of 0
+for 3 s. It is now probed every second, which doubles those calls, and the threshold is the 2 s below which every lag
+shows as 0. A shorter time to answer would need no more calls, but would report lag whenever a machine is busy.

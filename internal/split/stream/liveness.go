@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	probeInterval = cursorCheckInterval
+	probeInterval = time.Second
 	probeTimeout  = 5 * time.Second
 	// silenceTimeout is how long a log may go without a page or an answered probe before that counts as lag.
+	// It does not exceed the lag that a search reports as 0.
 	silenceTimeout = probeInterval + time.Second
 )
 

@@ -10,7 +10,7 @@ import (
 )
 
 func TestSilentLogLagsOnlyIfItOwnsAShard(t *testing.T) {
-	const outage = 10 * time.Second
+	const outage, maxHiddenLag = 10 * time.Second, 2*time.Second + time.Millisecond
 	for log, isOwner := range map[change.LogID]bool{change.TotalLog: true, 0: false} {
 		runWithFixture(t, memorystore.Options{}, func(f *fixture) {
 			reader, _ := f.startReader(log, Options{})
@@ -22,7 +22,11 @@ func TestSilentLogLagsOnlyIfItOwnsAShard(t *testing.T) {
 			}
 			requireHealthy()
 			f.probes[log.String()].isDown.Store(true)
-			time.Sleep(outage)
+			time.Sleep(maxHiddenLag)
+			if lag := getSinkStatus(reader, "search/0").Lag; isOwner && lag < maxHiddenLag {
+				f.Errorf("the lag of log %s is %s after an outage of %s", log, lag, maxHiddenLag)
+			}
+			time.Sleep(outage - maxHiddenLag)
 			if lag := getSinkStatus(reader, "search/0").Lag; isOwner && lag < outage || !isOwner && lag != 0 {
 				f.Errorf("the lag of log %s is %s after an outage of %s", log, lag, outage)
 			}

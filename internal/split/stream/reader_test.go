@@ -47,7 +47,11 @@ func TestIdleReaderOnlyChecksCursors(t *testing.T) {
 		time.Sleep(time.Hour)
 		for name, probe := range f.probes {
 			callCount, readCount := probe.callCount.Load(), probe.stateReadCount.Load()
-			if callCount != readCount || readCount > int64(time.Hour/cursorCheckInterval) {
+			interval := cursorCheckInterval
+			if name == change.TotalLog.String() {
+				interval = probeInterval
+			}
+			if callCount != readCount || readCount > int64(time.Hour/interval) {
 				f.Errorf("%s got %d calls, of which %d read its state", name, callCount, readCount)
 			}
 		}
