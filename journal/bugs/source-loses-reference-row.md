@@ -1,4 +1,4 @@
-# A reference row that the source had lost left the write sides (fixed, with a gap)
+# A reference row that the source had lost left the write sides
 
 - **Found by:** a restore of the source from a backup that preceded a carrier's insert, after the cutover.
 - **Symptom:** The shards deleted the carrier and saved nothing. `verify` and `rollback` passed with orphans, and the next
@@ -6,5 +6,11 @@
 - **Cause:** A `Join` of the total log replaced the reference tables without looking for a jump.
 - **Fix:** See [table groups](../table-groups.md#reference-tables).
 - **Test:** `TestWriteSidesRestoreTheReferenceRowsThatTheSourceHasLost`, `TestWriteSideKeepsAReferencedRowThatTheSourceRejects`.
-- **Open:** If the application takes the lost id before a splitter has restored the row, the new row looks like an update,
-  and gets the children. The lost row is then only saved in `lost_write`, which `status` reports.
+- **Gap of that fix:** The application could take the lost id before the `Join`. The new row then looked like an update, and
+  got the children. Now the source's confirmation restores the rows, and until then a statement trigger refuses inserts into
+  a referenced table: `TestNewReferenceRowDoesNotTakeTheKeyOfALostOne`.
+- **Rejected**, by reasoning: Only advancing the sequences misses `max(id) + 1`. A row trigger runs after the default has
+  drawn its value. Refusing writes until the `Join` would refuse the very write that resolves a rejected row.
+- **Cost:** If the source restarts while a cut-over shard is down, those inserts wait for that shard.
+- **Not covered:** A restoration that fails does not stop the confirmation, because repeating a lost migration needs a
+  confirmed source. The `Join` then restores the rows, as before.

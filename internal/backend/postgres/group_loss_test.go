@@ -18,18 +18,20 @@ const listCarriers = "SELECT string_agg(id || name, ' ' ORDER BY id) FROM carrie
 
 // newSplitWithLostCarriers returns a split without streams. Its source has lost commits to the reference tables, and
 // an order on shard 0 refers to the lost carrier 2.
-func newSplitWithLostCarriers(t *testing.T) *orderSplit {
+// The source's carrier 1 has oldName.
+func newSplitWithLostCarriers(t *testing.T, oldName string) *orderSplit {
 	t.Parallel()
 	servers := &twoServerSplit{sourceServer: newPrivateServer(t), shardServer: requireServer(t, getSharedServer)}
 	servers.split = newSource(t, servers.sourceServer, carriersSetup)
 	s := (&orderSplit{split: servers.split, shardsURL: servers.shardServer.createDatabase(t)}).openGroup("carriers rates")
 	s.total.DescribeGroup(s.topology)
 	s.run().runCutover(handoff.Request{RelaxConstraints: true})
+	s.exec(s.source, "UPDATE carriers SET name = $1", oldName)
 	s.stopStreams()
 	servers.createStandby(servers.sourceServer)
 	s.startStreams()
-	s.exec(s.source, `INSERT INTO carriers (name) VALUES ('used'), ('unused');
-		UPDATE carriers SET name = 'renamed' WHERE id = 1; UPDATE rates SET id = 2`)
+	s.exec(s.source, `UPDATE carriers SET name = 'renamed' WHERE id = 1;
+		INSERT INTO carriers (name) VALUES ('used'), ('unused'); UPDATE rates SET id = 2`)
 	for _, shard := range s.shards {
 		s.waitForResult(shard, listCarriers, "1renamed 2used 3unused")
 	}
@@ -40,7 +42,7 @@ func newSplitWithLostCarriers(t *testing.T) *orderSplit {
 }
 
 func TestWriteSidesRestoreTheReferenceRowsThatTheSourceHasLost(t *testing.T) {
-	s := newSplitWithLostCarriers(t)
+	s := newSplitWithLostCarriers(t, "old")
 	s.startStreams()
 	for _, shard := range s.shards {
 		s.waitForResult(shard, listCarriers, "1old 2used 3unused")
@@ -54,16 +56,29 @@ func TestWriteSidesRestoreTheReferenceRowsThatTheSourceHasLost(t *testing.T) {
 	s.assertQuery(s.source, listCarriers, "1old 2used 3unused 4next")
 }
 
+func TestNewReferenceRowDoesNotTakeTheKeyOfALostOne(t *testing.T) {
+	s := newSplitWithLostCarriers(t, "old")
+	// No stream runs, so no shard joins the source's log.
+	s.waitUntil(func() error {
+		_, err := s.source.Exec(s.ctx, "INSERT INTO carriers (name) VALUES ('next')")
+		_, _ = s.total.GetState(s.ctx) // A call starts the confirmation, and fails until its end.
+		return err
+	})
+	s.startStreams()
+	for _, shard := range s.shards {
+		s.waitForResult(shard, listCarriers, "1old 2used 3unused 4next")
+	}
+}
+
 func TestWriteSideKeepsAReferencedRowThatTheSourceRejects(t *testing.T) {
-	s := newSplitWithLostCarriers(t)
-	s.waitForSQLState(s.source, "INSERT INTO carriers VALUES (9, 'used')", "")
+	s := newSplitWithLostCarriers(t, "used")
 	s.startStreams()
 	s.waitForMessage(change.TotalLog, "has lost row (2) of reference table carriers")
 	s.assertQuery(s.shards[0], listCarriers, "1renamed 2used 3unused")
 	s.waitForRefusal(handoff.Request{Shards: []int{0}}, "reference rows")
 	s.exec(s.source, "INSERT INTO carriers VALUES (2, 'again')")
 	for _, shard := range s.shards {
-		s.waitForResult(shard, listCarriers, "1old 2again 3unused 9used")
+		s.waitForResult(shard, listCarriers, "1used 2again 3unused")
 	}
 }
 

@@ -33,6 +33,7 @@ func OpenSource(options Options) (*Source, error) {
 		return nil, err
 	}
 	references := reference.NewSource(store.base, store.ViewReader)
+	store.confirmer.RestoreReferences = references.RestoreLostInserts
 	return &Source{logTable: store, HandoffGuard: store.Guard, references: references}, nil
 }
 

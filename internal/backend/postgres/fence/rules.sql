@@ -30,6 +30,22 @@ BEGIN
 END
 $body$;
 
+-- A source that has started may have lost a row that a write side refers to. The confirmation inserts it again, so until
+-- then no other row may take its key. This runs before the statement, and so before a default draws from a sequence.
+CREATE OR REPLACE FUNCTION {meta}.guard_reference_insert() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+BEGIN
+  IF EXISTS (SELECT FROM {meta}.ownership WHERE confirmed_incarnation <> (SELECT {meta}.get_incarnation()))
+    AND {meta}.is_own_session() IS NOT TRUE AND (SELECT has_fence FROM {meta}.store)
+    AND TG_RELID IN (SELECT parent_root FROM {meta}.list_foreign_keys()) THEN
+    RAISE 'the database was restarted or restored, and tablesplit has not yet compared reference table % with every '
+      'shard', TG_RELID::regclass
+      USING ERRCODE = 'TS002', HINT = 'Retry the transaction. The comparison needs a splitter or a gateway.';
+  END IF;
+  RETURN NULL;
+END
+$body$;
+
 -- Returns the body of a trigger function that refuses a row of table checked if a foreign key joins it to a row with
 -- another shard key, or NULL. It runs at the commit, when NEW may be outdated, so only the stored rows prove that.
 -- A parent's new shard key first waits for the transactions that are adding children, which hold FOR KEY SHARE.
@@ -177,6 +193,6 @@ CREATE OR REPLACE FUNCTION {meta}.refresh_rules() RETURNS void LANGUAGE sql AS $
 $body$;
 
 REVOKE ALL ON FUNCTION {meta}.refresh_rules, {meta}.install_table_rules, {meta}.install_rules,
-  {meta}.record_earlier_key, {meta}.get_provisional_key FROM PUBLIC;
+  {meta}.record_earlier_key, {meta}.get_provisional_key, {meta}.guard_reference_insert FROM PUBLIC;
 -- guard_reference() runs as the application.
 GRANT EXECUTE ON FUNCTION {meta}.list_foreign_keys, {meta}.list_tables TO PUBLIC;

@@ -76,8 +76,9 @@ LANGUAGE sql IMMUTABLE AS $body$
     ({is_shard}, '~tablesplit_reference',
       'BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s EXECUTE FUNCTION {meta}.guard_reference()'),
     (NOT {is_shard}, '~tablesplit_reference',
-      'BEFORE UPDATE OR DELETE ON %1$s FOR EACH ROW EXECUTE FUNCTION {meta}.guard_reference()')
-  ) triggers(is_needed, name, definition) WHERE is_needed AND is_reference = (name = '~tablesplit_reference')
+      'BEFORE UPDATE OR DELETE ON %1$s FOR EACH ROW EXECUTE FUNCTION {meta}.guard_reference()'),
+    (NOT {is_shard}, '~tablesplit_reference_insert', 'BEFORE INSERT ON %1$s EXECUTE FUNCTION {meta}.guard_reference_insert()')
+  ) triggers(is_needed, name, definition) WHERE is_needed AND is_reference = (name ^@ '~tablesplit_reference')
 $body$;
 
 -- The table lock waits for every transaction that has written without the triggers. The application locks a group's

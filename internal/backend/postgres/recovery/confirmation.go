@@ -37,6 +37,8 @@ type OwnershipConfirmer struct {
 	Witness, SourceWitness *Witness
 	// Uninstall removes a shard of an earlier split.
 	Uninstall func(context.Context) error
+	// RestoreReferences inserts the lost reference rows that a shard has. Only the total table has it.
+	RestoreReferences func(ctx context.Context, shard int) error
 
 	// blocks belongs to ConfirmContinuously.
 	blocks takenBlocks
@@ -144,6 +146,7 @@ func (o *OwnershipConfirmer) confirmOwnership(ctx context.Context) (isConfirmed 
 	if len(confirmations) == 0 {
 		return false, err
 	}
+	o.restoreLostReferences(ctx, confirmations)
 	planner := sequencePlanner{confirmer: o, confirmations: confirmations, record: record, hasRecord: recordErr == nil}
 	sequenceSkips, commitErr := planner.planSkips(ctx)
 	if commitErr == nil {

@@ -22,7 +22,8 @@ import (
 // After the source has lost commits, a copy can have the only version of a reference row, and a write side can have
 // rows that refer to it. While a shard is cut over, the source refuses a delete from a table that a co-located one
 // refers to. So a row of such a table that only a write side has is a lost insert, and is inserted into the source
-// again. The Join saves every other difference in lost_write, and fails if it would leave an orphan on a write side.
+// again. The source's confirmation does that before the application may insert into such a table, and the Join repeats
+// it. The Join saves every other difference in lost_write, and fails if it would leave an orphan on a write side.
 
 const (
 	insertMissingRows = `MERGE INTO {table} stored USING {rows} ON {match}
@@ -38,19 +39,30 @@ const (
 func (c *Copy) prepareJoinAfterLoss(
 	ctx context.Context, state *change.State, position uint64,
 ) (func(*meta.Transaction) error, error) {
-	expected, err := c.source.readVisible(ctx, nil, position)
-	if err == nil && len(meta.ListOwnedShards(state)) > 0 {
-		if err := c.restoreLostInserts(ctx, expected.Values); err != nil {
+	if len(meta.ListOwnedShards(state)) > 0 {
+		if err := c.restoreLostInserts(ctx); err != nil {
 			return nil, fmt.Errorf("restore the lost reference rows from %s: %w", c.store.Name, err)
 		}
-		expected, err = c.source.readVisible(ctx, nil, position)
 	}
+	expected, err := c.source.readVisible(ctx, nil, position)
 	return func(t *meta.Transaction) error { return c.replaceLostRows(ctx, t, expected.Values) }, err
 }
 
-// restoreLostInserts gives the source the rows that sourceValues lacks, of the tables that a co-located one refers to.
-func (c *Copy) restoreLostInserts(ctx context.Context, sourceValues map[string][]byte) error {
-	stored, err := c.views.ReadReferenceRows(ctx, nil)
+// RestoreLostInserts gives the source the lost rows that shard has. Neither store has to be confirmed.
+func (s *Source) RestoreLostInserts(ctx context.Context, shard int) error {
+	if c := s.shards[shard].Load(); c != nil {
+		return c.restoreLostInserts(ctx)
+	}
+	return nil
+}
+
+// restoreLostInserts gives the source the rows that it lacks, of the tables that a co-located one refers to.
+func (c *Copy) restoreLostInserts(ctx context.Context) error {
+	var stored map[string][]byte
+	err := c.store.Binder.ConnectBound(ctx, c.store.Pools.Sink, func(connection *pgx.Conn, bound *meta.Binding) (err error) {
+		stored, err = snapshot.ReadReferenceValues(ctx, connection, bound, nil)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -60,8 +72,12 @@ func (c *Copy) restoreLostInserts(ctx context.Context, sourceValues map[string][
 		if err != nil {
 			return err
 		}
+		sourceValues, err := snapshot.ReadReferenceValues(ctx, connection, bound, nil)
+		if err != nil {
+			return err
+		}
 		var pending []change.Row
-		for key, value := range stored.Values {
+		for key, value := range stored {
 			oid := bound.FindTable([]byte(key)).Table.OID
 			isParent := slices.ContainsFunc(foreignKeys, func(k pgddl.ForeignKey) bool { return k.ParentRoot == oid })
 			if isParent && sourceValues[key] == nil {
