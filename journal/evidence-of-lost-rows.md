@@ -49,9 +49,13 @@ A lost delete whose tombstone is collected shows only as a row that the sink lac
 scan the total table once per shard. Instead the sink records the version through which it was complete, and the one
 comparison of the repair saves each missing row at or below it.
 
-That rule needs exact versions and a sink that takes amendments. It does not cover an index of a PostgreSQL write side, or a
-combined copy of a built-in one. Their collected deletes are saved only if a table has them too:
-`TestKnownBugCombinedCopyDoesNotSaveACollectedDelete`.
+The first version of that rule needed exact versions, a complete sink, and one that takes amendments. Each was a gap:
+
+| Sink | Fix |
+|---|---|
+| A combined copy of a built-in table | It takes this one amendment. Making it `Recoverable` would also put it under the supervisor, although it recovers by itself |
+| An incomplete sink | The state keeps the ranges that were copied. Outside them, a delete whose tombstone is collected has left no trace anywhere |
+| The index of a PostgreSQL table | A scanned row has no version, so every missing row is saved as `possible_delete`. That includes rows inserted between the loss and the `Join`, so it is done only if the floor is among the lost positions |
 
 ## Manifests of the first release
 

@@ -5,7 +5,7 @@ a filter on it matched 0 of 40 rows.
 
 **Cause.** A search node loaded the column types at its start, and afterwards only for a search.
 
-**Fix.** It also loads them after each migration, and repeats that until a table answers. An outage that begins within
-500 ms of the migration can still precede the load.
+**Fix.** It also loads them after each migration, and repeats that until a table answers. If an outage precedes the load,
+a filter on that column is refused.
 
 **Test:** `TestFilterFindsTheValueThatAColumnHasRoundedOrPadded`. **Cost:** one catalog read per migration and search node.

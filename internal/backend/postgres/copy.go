@@ -96,3 +96,11 @@ func (c *Copy) Read(ctx context.Context, read *change.Read) (change.ReadResult, 
 func (c *Copy) ScanLostWrites(ctx context.Context, scan *change.LostWriteScan, receive func([]change.Row) error) error {
 	return c.ScanStreamedWrites(ctx, scan, receive)
 }
+
+// AmendCompleteness implements change.CompletenessRecorder.
+func (c *Copy) AmendCompleteness(ctx context.Context, amendment *change.Amendment) error {
+	return c.base.States.UpdateMetadata(ctx, c.base.Shards, func(t *meta.Transaction) error {
+		_, err := t.State.ApplyAmendment(amendment)
+		return err
+	})
+}

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"encoding/json"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/apply"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/capture"
@@ -23,6 +24,7 @@ type Store interface {
 	change.ExclusiveLog
 	change.FlushableLog
 	change.JumpLister
+	change.DescribedStore
 	handoff.Preparer
 	handoff.Follower
 	WriteAsync(write *change.Write, done func(change.WriteResult, error))
@@ -79,6 +81,18 @@ func (s *logTable) ListJumps(ctx context.Context) ([]change.Jump, error) {
 		jumps[i] = change.Jump{From: jump.Start, To: jump.End}
 	}
 	return jumps, err
+}
+
+// DescribeIndexedValues implements change.DescribedStore.
+func (s *logTable) DescribeIndexedValues(ctx context.Context) (string, error) {
+	whole, err := rowapi.ReadDescription(ctx, s.base)
+	if err != nil {
+		return "", err
+	}
+	encoded, err := json.Marshal(change.TableDescription{
+		ColumnCount: whole.ColumnCount, RealColumns: whole.RealColumns, PaddedLengths: whole.PaddedLengths,
+	})
+	return string(encoded), err
 }
 
 // HasExclusiveTail implements change.ExclusiveLog.

@@ -9,9 +9,12 @@ const (
 	// These share the uvarint of State.Self.
 	stateSelfMask  = 1<<16 - 1
 	stateFlagJumps = 1 << 16
+	// stateFlagDescription and shardFlagLoss need cluster version 4.
+	stateFlagDescription = 1 << 17
 	// These share the byte of ShardState.NeedsReceipts.
 	shardFlagNeedsReceipts = 1
 	shardFlagRecovery      = 2
+	shardFlagLoss          = 4
 )
 
 func selectFlag(flag uint64, isSet bool) uint64 {
@@ -23,7 +26,11 @@ func selectFlag(flag uint64, isSet bool) uint64 {
 
 // Encode implements wire.Message.
 func (s *State) Encode(out *wire.Writer) {
-	out.Uvarint(uint64(s.Self-NoLog) | selectFlag(stateFlagJumps, len(s.Jumps) > 0))
+	out.Uvarint(uint64(s.Self-NoLog) | selectFlag(stateFlagJumps, len(s.Jumps) > 0) |
+		selectFlag(stateFlagDescription, s.Description != ""))
+	if s.Description != "" {
+		out.String(s.Description)
+	}
 	if len(s.Jumps) > 0 {
 		wire.EncodeList(out, s.Jumps)
 	}
@@ -35,9 +42,12 @@ func (s *State) Encode(out *wire.Writer) {
 
 // Decode implements wire.Message.
 func (s *State) Decode(in *wire.Reader) {
-	header := in.Bounded(stateSelfMask | stateFlagJumps)
+	header := in.Bounded(stateSelfMask | stateFlagJumps | stateFlagDescription)
 	if s.Self, s.Jumps = LogID(header&stateSelfMask)+NoLog, nil; s.Self >= MaxShardCount {
 		in.Fail()
+	}
+	if s.Description = ""; header&stateFlagDescription != 0 {
+		s.Description = string(in.Bytes())
 	}
 	if header&stateFlagJumps != 0 {
 		s.Jumps = wire.DecodeList[Jump](in, nil)
@@ -70,7 +80,11 @@ func (s *ShardState) Encode(out *wire.Writer) {
 	out.Bool(s.HasRows)
 	out.Bool(s.Stale)
 	hasRecovery := s.Recovery != Recovery{}
-	out.Uvarint(selectFlag(shardFlagNeedsReceipts, s.NeedsReceipts) | selectFlag(shardFlagRecovery, hasRecovery))
+	out.Uvarint(selectFlag(shardFlagNeedsReceipts, s.NeedsReceipts) | selectFlag(shardFlagRecovery, hasRecovery) |
+		selectFlag(shardFlagLoss, len(s.CopiedBeforeLoss) > 0))
+	if len(s.CopiedBeforeLoss) > 0 {
+		wire.EncodeList(out, s.CopiedBeforeLoss)
+	}
 	if hasRecovery {
 		s.Recovery.Encode(out)
 	}
@@ -84,7 +98,10 @@ func (s *ShardState) Decode(in *wire.Reader) {
 	s.Copied = wire.DecodeList[KeyRange](in, nil)
 	s.HasRows = in.Bool()
 	s.Stale = in.Bool()
-	flags := in.Bounded(shardFlagNeedsReceipts | shardFlagRecovery)
+	flags := in.Bounded(shardFlagNeedsReceipts | shardFlagRecovery | shardFlagLoss)
+	if s.CopiedBeforeLoss = nil; flags&shardFlagLoss != 0 {
+		s.CopiedBeforeLoss = wire.DecodeList[KeyRange](in, nil)
+	}
 	s.NeedsReceipts, s.Recovery = flags&shardFlagNeedsReceipts != 0, Recovery{}
 	if flags&shardFlagRecovery != 0 {
 		s.Recovery.Decode(in)

@@ -132,10 +132,13 @@ func (b *BatchResult) Decode(in *wire.Reader) {
 	b.Cursor = in.Uvarint()
 }
 
-const voidsReceiptsExtension = "voids receipts"
+const voidsReceiptsExtension, descriptionExtension = "voids receipts", "description"
 
 // Encode implements wire.Message.
 func (j *Join) Encode(out *wire.Writer) {
+	if out.Extension(descriptionExtension, j.Description != "") {
+		out.String(j.Description)
+	}
 	encodeLogID(out, j.Log)
 	out.Uvarint(j.ReaderTerm)
 	out.Uvarint(j.Previous)
@@ -147,6 +150,9 @@ func (j *Join) Encode(out *wire.Writer) {
 
 // Decode implements wire.Message.
 func (j *Join) Decode(in *wire.Reader) {
+	if j.Description = ""; in.Extension(descriptionExtension) {
+		j.Description = string(in.Bytes())
+	}
 	j.Log = decodeLogID(in)
 	j.ReaderTerm = in.Uvarint()
 	j.Previous = in.Uvarint()

@@ -1,11 +1,22 @@
 package change
 
+import "context"
+
 // MethodDescribeTable takes nothing and returns a TableDescription as JSON.
 // Only a PostgreSQL table serves it, from cluster version 3.
 const MethodDescribeTable = "row.describe_table"
 
+// DescribedStore is a Store whose columns may round or pad their values.
+type DescribedStore interface {
+	// DescribeIndexedValues returns the fields of a TableDescription that a search needs, as JSON. A change of a column's
+	// type stops the log, so values of the new type reach an index only after a Join.
+	DescribeIndexedValues(ctx context.Context) (string, error)
+}
+
 // TableDescription is what an import and a search need of a PostgreSQL table's definition beyond its schema.
 type TableDescription struct {
+	// ColumnCount is the number of the schema's first columns that are described.
+	ColumnCount int `json:"column_count"`
 	// ArrayColumns names the columns that are arrays. The schema gives them the type json.
 	ArrayColumns []string `json:"array_columns"`
 	// RealColumns names the columns of type real. The schema gives them the type float64.

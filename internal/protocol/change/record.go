@@ -129,6 +129,8 @@ type Join struct {
 	Owners []Ownership
 	// VoidsReceipts is false only in a Raft entry of cluster version 1. See State.TakeVoidedReceipts.
 	VoidsReceipts bool
+	// Description, unless empty, is the result of DescribedStore.DescribeIndexedValues. It needs cluster version 4.
+	Description string
 	// Generation is the sender's Topology.Generation.
 	Generation uint64
 }

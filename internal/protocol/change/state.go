@@ -27,6 +27,8 @@ type State struct {
 	voidedReceipts []int
 	// Jumps has the last jumps of the store's own log, oldest first. It is immutable.
 	Jumps []Jump
+	// Description is the last Join.Description that was not empty.
+	Description string
 }
 
 // Cursor is a sink's position in one log.
@@ -49,8 +51,10 @@ type ShardState struct {
 	Stale bool
 	// NeedsReceipts means that the store lacks receipts from before it joined. Only a store with a log needs them.
 	NeedsReceipts bool
-	Recovery      Recovery
-	Lifecycle     Lifecycle
+	// CopiedBeforeLoss is the ranges to which Recovery.CompleteThrough applies.
+	CopiedBeforeLoss RangeSet
+	Recovery         Recovery
+	Lifecycle        Lifecycle
 }
 
 // IsComplete reports whether the store has everything of the shard through its checkpoint.

@@ -106,7 +106,8 @@ func (s *State) ApplyPatch(patch *Patch, accept func(row *Row, replaces func(sto
 		}
 		shard.HasRows = true
 		if shard.Stale && shard.Copied.Covers(KeyRange{}) {
-			shard.Stale, shard.Recovery.CompleteThrough = false, Version{}
+			shard.Stale = false
+			shard.clearCompleteness()
 		}
 	}
 	for i := range patch.Rows {

@@ -17,6 +17,11 @@ type Recoverable interface {
 	Amend(ctx context.Context, amendment *Amendment) error
 }
 
+// CompletenessRecorder is a Sink that is not Recoverable, and takes an Amendment only for Recovery.CompleteThrough.
+type CompletenessRecorder interface {
+	AmendCompleteness(ctx context.Context, amendment *Amendment) error
+}
+
 // Recovery is what a store keeps for one shard to survive lost commits, its own or another store's.
 type Recovery struct {
 	// Revision changes with each Restart and Amendment.
@@ -55,9 +60,9 @@ type Recovery struct {
 	Discarded Jump
 	// LastChange is at least the version of every change that the table has received as a sink.
 	LastChange Version
-	// CompleteThrough, until the sink's repair ends, is the checkpoint at which it was complete when its write side
-	// turned out to have lost commits. A row up to that version which the sink lacks was deleted by one of them.
-	// It needs cluster version 4.
+	// CompleteThrough, until the sink's repair ends, is the checkpoint that it had when its write side turned out to
+	// have lost commits. A row of ShardState.CopiedBeforeLoss up to that version which the sink lacks was deleted by one
+	// of them. It needs cluster version 4.
 	CompleteThrough Version
 }
 
@@ -164,6 +169,10 @@ func NewAmendment(shard *ShardState) *Amendment {
 	return &Amendment{Ownership: shard.Ownership, IsCopied: shard.isCopied(), Recovery: shard.Recovery}
 }
 
+func (s *ShardState) clearCompleteness() {
+	s.Recovery.CompleteThrough, s.CopiedBeforeLoss = Version{}, nil
+}
+
 func (s *ShardState) isCopied() bool { return s.Copied.Covers(KeyRange{}) }
 
 // ApplyAmendment returns the records to add to the store's log, or Refused if the shard is not as expected.
@@ -178,6 +187,11 @@ func (s *State) ApplyAmendment(amendment *Amendment) (records []Record, err erro
 		return nil, failure.New(failure.Refused, "the state of shard %d changed during its recovery", shard.Shard)
 	}
 	next.Revision, next.JumpEnds, next.LastChange = next.Revision+1, shard.Recovery.JumpEnds, shard.Recovery.LastChange
+	if next.CompleteThrough != shard.Recovery.CompleteThrough {
+		for _, copied := range shard.Copied {
+			shard.CopiedBeforeLoss = shard.CopiedBeforeLoss.Add(copied)
+		}
+	}
 	shard.Recovery = next
 	if lost := amendment.LostPosition; lost != 0 && s.Head < lost+MinJump && !mutation.Enabled(mutation.Jump) {
 		// The revision derives from the last Restart.Nonce.

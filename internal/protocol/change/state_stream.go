@@ -135,6 +135,7 @@ func (s *State) ApplyJoin(join *Join) (BatchResult, error) {
 		s.Cursors = slices.Insert(s.Cursors, i, Cursor{})
 	}
 	s.Cursors[i] = Cursor{Log: join.Log, Position: join.Position, ReaderTerm: join.ReaderTerm}
+	s.Description = cmp.Or(join.Description, s.Description)
 	for _, owner := range join.Owners {
 		if shard := s.FindShard(owner.Shard); shard != nil {
 			s.joinShard(shard, owner, join)
@@ -181,7 +182,7 @@ func (s *State) joinShard(shard *ShardState, owner Ownership, join *Join) {
 func (s *State) invalidate(shard *ShardState) {
 	shard.Copied, shard.Stale = nil, shard.HasRows
 	if !shard.HasRows {
-		shard.Recovery.CompleteThrough = Version{}
+		shard.clearCompleteness()
 	}
 	checkpoint := s.GetCheckpoint(shard)
 	shard.Recovery.recordChange(checkpoint) // A copy or a repair can bring any version through it.

@@ -1,13 +1,10 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
 	"log/slog"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,108 +17,92 @@ import (
 )
 
 const (
-	// A call starts a refresh of a description that has descriptionRefreshAge, and from maxDescriptionAge waits for it.
-	// That is less than the lag which a search reports as 0.
-	descriptionRefreshAge, maxDescriptionAge = time.Second / 2, time.Second
-	// maxFallbackAge replaces maxDescriptionAge after a refresh that no table answered, so that an outage delays few searches.
-	maxFallbackAge     = 30 * time.Second
 	descriptionTimeout = 2 * time.Second
-	// preloadAge starts a refresh without a search, because the tables may be down at the next one.
-	preloadAge = 5 * time.Second
+	// preloadInterval bounds the age of the types below cluster version 4, in which a Join has none.
+	preloadInterval = 5 * time.Second
 )
 
-// descriptionCache keeps the last description of a PostgreSQL table, also in the file at path, because a search must not
-// depend on the tables.
+// descriptionCache provides the column types for a search of a PostgreSQL table, without depending on the tables.
 //
-// Values of a new type reach the index only in a repair, which begins by raising their shard's floor. So a description
-// is not used for a floor that was first seen after it was fetched.
+// Values of a new type reach the index only after a Join, which stores that type in the index's state. So that
+// description is exact, and the one that the node fetches matters only for the columns which the state lacks: those
+// that were added after the last Join, or all if an earlier release sent it. Such a column has not changed its type.
 type descriptionCache struct {
+	// path is the file that keeps fetched across a restart.
 	path   string
 	logger *slog.Logger
 	// fetch returns a description as JSON, or nil if no table answers.
-	fetch     func() []byte
-	cached    atomic.Pointer[cachedDescription]
-	refreshes singleflight.Group
-	// floors has the last change.Version that observeState has seen for each shard, and floorGeneration counts its
-	// changes.
-	floors          sync.Map
-	floorGeneration atomic.Uint64
+	fetch   func() []byte
+	fetches singleflight.Group
+	// fetched is the last answer of a table, and joined the last change.State.Description that was decoded.
+	fetched, joined atomic.Pointer[decodedDescription]
+	// preloadedAt belongs to preloadColumns.
+	preloadedAt time.Time
 }
 
-// cachedDescription is the last description, with the time and the schema revision of the last attempt to refresh it.
-type cachedDescription struct {
+// decodedDescription is immutable.
+type decodedDescription struct {
 	change.TableDescription
-	refreshedAt     time.Time
-	schemaRevision  int
-	floorGeneration uint64
-	maxAge          time.Duration
+	encoded string
 }
 
-// observeState expires the description if the index may have been repaired since.
-func (c *descriptionCache) observeState(state *change.State) {
-	for i := range state.Shards {
-		shard := &state.Shards[i]
-		if floor, _ := c.floors.Load(shard.Shard); floor != shard.Floor {
-			c.floorGeneration.Add(1)
-			c.floors.Store(shard.Shard, shard.Floor)
+// decodeDescription returns a description of no column if encoded is empty or malformed.
+func decodeDescription(encoded string) *decodedDescription {
+	decoded := &decodedDescription{encoded: encoded}
+	if json.Unmarshal([]byte(encoded), &decoded.TableDescription) != nil {
+		decoded.ColumnCount = 0
+	}
+	return decoded
+}
+
+func openDescriptionCache(path string, logger *slog.Logger, fetch func() []byte) *descriptionCache {
+	c := &descriptionCache{path: path, logger: logger, fetch: fetch}
+	stored, _ := os.ReadFile(path) // The tables can replace a missing file.
+	c.fetched.Store(decodeDescription(string(stored)))
+	c.joined.Store(decodeDescription(""))
+	return c
+}
+
+// getDescription returns the types of the first columnCount columns in the index with state, or Unavailable.
+func (c *descriptionCache) getDescription(state *change.State, columnCount int) (*change.TableDescription, error) {
+	description := c.joined.Load()
+	if description.encoded != state.Description {
+		description = decodeDescription(state.Description)
+		c.joined.Store(description)
+	}
+	if description.ColumnCount >= columnCount {
+		return &description.TableDescription, nil
+	}
+	if c.fetched.Load().ColumnCount < columnCount {
+		c.refreshDescription()
+	}
+	if description = c.fetched.Load(); description.ColumnCount < columnCount {
+		return nil, failure.New(failure.Unavailable, "neither the total table nor shard 0 has sent its column types yet")
+	}
+	return &description.TableDescription, nil
+}
+
+// preloadColumns fetches the types of columnCount columns now, because the tables may be down at the next search.
+func (c *descriptionCache) preloadColumns(columnCount int) {
+	if c.fetched.Load().ColumnCount < columnCount || time.Since(c.preloadedAt) > preloadInterval {
+		c.refreshDescription()
+		c.preloadedAt = time.Now()
+	}
+}
+
+// refreshDescription ignores the answer of a table that a migration has not reached yet.
+func (c *descriptionCache) refreshDescription() {
+	<-c.fetches.DoChan("", func() (any, error) {
+		previous, next := c.fetched.Load(), decodeDescription(string(c.fetch()))
+		if next.encoded == previous.encoded || next.ColumnCount < max(previous.ColumnCount, 1) {
+			return previous, nil
 		}
-	}
-}
-
-// getDescription returns Unavailable if no table has ever answered this node.
-func (c *descriptionCache) getDescription(schemaRevision int) (change.TableDescription, error) {
-	cached, floorGeneration := c.cached.Load(), c.floorGeneration.Load()
-	isExpired := cached == nil || cached.schemaRevision != schemaRevision ||
-		cached.floorGeneration != floorGeneration ||
-		time.Since(cached.refreshedAt) > cached.maxAge
-	if isExpired || time.Since(cached.refreshedAt) > descriptionRefreshAge {
-		refreshed := c.refreshes.DoChan(fmt.Sprint(schemaRevision, floorGeneration), func() (any, error) {
-			fetched, maxAge := c.fetch(), maxDescriptionAge
-			if len(fetched) == 0 {
-				maxAge = maxFallbackAge
-			}
-			description, isKnown := c.refreshDescription(fetched)
-			if previous := c.cached.Load(); isKnown &&
-				(previous == nil || previous.floorGeneration <= floorGeneration) {
-				c.cached.Store(&cachedDescription{description, time.Now(), schemaRevision, floorGeneration, maxAge})
-			}
-			return description, nil
-		})
-		if isExpired {
-			<-refreshed
-		}
-	}
-	if cached = c.cached.Load(); cached == nil {
-		return change.TableDescription{}, failure.New(failure.Unavailable, "neither the total table nor shard 0 has sent its column types yet")
-	}
-	return cached.TableDescription, nil
-}
-
-// preloadRevision refreshes the description unless a table has recently answered for schemaRevision.
-func (c *descriptionCache) preloadRevision(schemaRevision int) {
-	cached := c.cached.Load()
-	if cached == nil || cached.schemaRevision != schemaRevision || cached.maxAge == maxFallbackAge ||
-		time.Since(cached.refreshedAt) > preloadAge {
-		_, _ = c.getDescription(schemaRevision) // The next call repeats a failed refresh.
-	}
-}
-
-// refreshDescription returns the description in fetched, or else from memory, or else from the file.
-func (c *descriptionCache) refreshDescription(fetched []byte) (description change.TableDescription, isKnown bool) {
-	stored, _ := os.ReadFile(c.path)
-	if json.Unmarshal(fetched, &description) != nil {
-		if cached := c.cached.Load(); cached != nil {
-			return cached.TableDescription, true
-		}
-		isKnown = json.Unmarshal(stored, &description) == nil
-		return description, isKnown
-	}
-	if !bytes.Equal(fetched, stored) {
-		if err := fsutil.ReplaceFile(c.path, fetched, 0o600); err != nil {
+		c.fetched.Store(next)
+		if err := fsutil.ReplaceFile(c.path, []byte(next.encoded), 0o600); err != nil {
 			c.logger.Warn("cannot store the table's description", "path", c.path, "error", err)
 		}
-	}
-	return description, true
+		return next, nil
+	})
 }
 
 // fetchDescription returns the first answer of the total table and shard 0, or nil.

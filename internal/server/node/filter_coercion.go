@@ -17,23 +17,23 @@ func (n *node) startFilterCoercion() error {
 	if n.cluster.PostgreSQL == nil || !n.self.HasRole(config.RoleSearch) {
 		return nil
 	}
-	descriptions := &descriptionCache{path: filepath.Join(n.directory, "description.json"), logger: n.logger, fetch: n.fetchDescription}
+	descriptions := openDescriptionCache(filepath.Join(n.directory, "description.json"), n.logger, n.fetchDescription)
 	n.startLoop(func(ctx context.Context) {
 		for wait.Sleep(ctx, time.Second/2) {
-			descriptions.preloadRevision(n.schema.GetLatest().GetRevision())
+			descriptions.preloadColumns(len(n.schema.GetLatest().Columns()))
 		}
 	})
 	n.coerceQuery = func(q *query.Query, state *change.State) error {
 		table := n.schema.GetLatest()
-		if !q.IsCoercible(table) {
+		columnCount := q.CountCoercedColumns(table)
+		if columnCount == 0 {
 			return nil
 		}
-		descriptions.observeState(state)
-		description, err := descriptions.getDescription(table.GetRevision())
+		description, err := descriptions.getDescription(state, columnCount)
 		if err != nil {
 			return err
 		}
-		return q.CoerceValues(table, description)
+		return q.CoerceValues(table, *description)
 	}
 	return nil
 }

@@ -86,25 +86,35 @@ func addOtherTable(
 	return false, nil
 }
 
-// RecordCompleteness sets change.Recovery.CompleteThrough for each of shards in which sink is complete. It precedes the
-// commit that makes them stale, after which nothing else tells a deleted row from one that the sink never had.
-func RecordCompleteness(ctx context.Context, sink change.Sink, shards []int) error {
-	if _, isRecoverable := sink.(change.Recoverable); !isRecoverable {
+// RecordCompleteness sets change.Recovery.CompleteThrough for each shard of scan of which sink has copied a range. It
+// precedes the commit that makes them stale, after which nothing else tells a deleted row from one that the sink never had.
+//
+// If the write side has no row versions, the repair also takes its new rows for deleted ones. So it records a shard
+// only if the sink may have collected the tombstone of a lost delete.
+func RecordCompleteness(ctx context.Context, sink change.Sink, scan *change.LostWriteScan, hasRowVersions bool) error {
+	var commit func(context.Context, *change.Amendment) error
+	switch recorder := sink.(type) {
+	case change.Recoverable:
+		commit = recorder.Amend
+	case change.CompletenessRecorder:
+		commit = recorder.AmendCompleteness
+	default:
 		return nil
 	}
 	state, err := readState(ctx, sink)
 	if err != nil {
 		return err
 	}
-	for _, number := range shards {
+	for _, number := range scan.Shards {
 		shard := state.FindShard(number)
 		checkpoint := state.GetCheckpoint(shard)
-		if !shard.Copied.Covers(change.KeyRange{}) || shard.Recovery.CompleteThrough == checkpoint {
+		if len(shard.Copied) == 0 || shard.Recovery.CompleteThrough == checkpoint ||
+			!hasRowVersions && !scan.Matches(number, shard.Floor) {
 			continue
 		}
 		amendment := change.NewAmendment(shard)
 		amendment.Recovery.CompleteThrough = checkpoint
-		if err := amend(ctx, sink, amendment); err != nil {
+		if err := commit(ctx, amendment); err != nil {
 			return err
 		}
 	}

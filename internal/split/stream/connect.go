@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/recovery"
 )
@@ -131,8 +133,25 @@ func (f *follower) joinAtHead(
 	if err := f.checkListedJumps(ctx, sinkState, logState); err != nil {
 		return 0, err
 	}
+	if err := f.addDescription(ctx, join); err != nil {
+		return 0, err
+	}
 	result, err := f.target.Sink.Join(ctx, join)
 	return result.Cursor, err
+}
+
+// addDescription gives an index the column types of the rows that follow join, if the log is the write side of any.
+func (f *follower) addDescription(ctx context.Context, join *change.Join) (err error) {
+	store, isDescribed := f.reader.store.(change.DescribedStore)
+	isOwned := func(owner change.Ownership) bool { return change.OwnerLog(owner.Shard, owner.Epoch) == join.Log }
+	if !isDescribed || !f.target.IsProjected || !slices.ContainsFunc(join.Owners, isOwned) ||
+		!f.reader.options.Version.IsActive(clusterversion.V4) {
+		return nil
+	}
+	if join.Description, err = store.DescribeIndexedValues(ctx); err != nil {
+		return fmt.Errorf("read the column types of %s: %w", join.Log, err)
+	}
+	return nil
 }
 
 // hasCursorMoved reports whether the sink answers with another cursor than the follower's, or has lost the start.

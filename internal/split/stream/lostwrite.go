@@ -100,5 +100,5 @@ func (f *follower) saveAndRecordCompleteness(ctx context.Context, lost *LostWrit
 	if err := options.SaveLostWrites(ctx, lost); err != nil || !options.Version.IsActive(clusterversion.V4) {
 		return err
 	}
-	return recovery.RecordCompleteness(ctx, f.target.Sink, lost.Scan.Shards)
+	return recovery.RecordCompleteness(ctx, f.target.Sink, lost.Scan, f.reader.store.HasRowVersions())
 }

@@ -27,11 +27,15 @@ func (c *amendmentCounter) Amend(context.Context, *change.Amendment) error {
 	return nil
 }
 
+type versionedStore struct{ change.Store }
+
+func (versionedStore) HasRowVersions() bool { return true }
+
 // A replica of cluster version 3 cannot decode Recovery.CompleteThrough.
 func TestCompletenessIsRecordedOnlyFromClusterVersion4(t *testing.T) {
 	for version, expectedCount := range map[clusterversion.Version]int{clusterversion.V3: 0, clusterversion.V4: 1} {
 		sink := &amendmentCounter{}
-		f := &follower{target: change.Target{Sink: sink}, reader: &Reader{options: Options{
+		f := &follower{target: change.Target{Sink: sink}, reader: &Reader{store: versionedStore{}, options: Options{
 			Version:        clusterversion.NewGate(version, nil),
 			SaveLostWrites: func(context.Context, *LostWrites) error { return nil },
 		}}}

@@ -67,8 +67,11 @@ func (p *patcher) isUndoingLostDelete(s *suspect, row *change.Row) bool {
 	if state == nil || row.Deleted || s.view.replica == nil || s.actual.row != nil {
 		return false
 	}
-	complete := state.FindShard(row.Shard).Recovery.CompleteThrough
-	return !complete.IsZero() && !complete.Less(row.Version)
+	shard := state.FindShard(row.Shard)
+	if !shard.CopiedBeforeLoss.Contains(row.Key) {
+		return false
+	}
+	return !p.topology.GetStore(p.getOwner(s)).HasRowVersions() || !shard.Recovery.CompleteThrough.Less(row.Version)
 }
 
 // mayDiscardWrite reports whether row deletes a row of the sink, or replaces it with an earlier version.

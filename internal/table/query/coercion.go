@@ -27,9 +27,15 @@ func (c *Condition) isCoercible(table *schema.Schema) bool {
 	return (columnType == schema.Float64 || columnType == schema.String) && !slices.Contains(table.KeyColumns(), c.Column)
 }
 
-// IsCoercible reports whether CoerceValues can change the query.
-func (q *Query) IsCoercible(table *schema.Schema) bool {
-	return slices.ContainsFunc(q.Conditions, func(condition Condition) bool { return condition.isCoercible(table) })
+// CountCoercedColumns returns the lowest change.TableDescription.ColumnCount that CoerceValues needs.
+// It is 0 if CoerceValues cannot change the query.
+func (q *Query) CountCoercedColumns(table *schema.Schema) (columnCount int) {
+	for i := range q.Conditions {
+		if condition := &q.Conditions[i]; condition.isCoercible(table) {
+			columnCount = max(columnCount, condition.Column+1)
+		}
+	}
+	return columnCount
 }
 
 // CoerceValues replaces each value and bound by what the column of the described table would store for it.

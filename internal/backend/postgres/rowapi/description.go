@@ -2,12 +2,15 @@ package rowapi
 
 import (
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
 const selfReferenceQuery = `SELECT array_agg(own.attname::text ORDER BY pair.n), array_agg(referenced.attname::text ORDER BY pair.n)
@@ -27,6 +30,7 @@ func ReadDescription(ctx context.Context, s *meta.Store) (description change.Tab
 		if err != nil {
 			return err
 		}
+		description.ColumnCount = countDescribedColumns(s.Options.Schema.GetLatest(), table)
 		description.PaddedLengths = map[string]int{}
 		for _, column := range table.Columns {
 			const headerBytes = 4 // The type modifier of char(n) includes them.
@@ -50,4 +54,15 @@ func ReadDescription(ctx context.Context, s *meta.Store) (description change.Tab
 		return err
 	})
 	return description, err
+}
+
+// countDescribedColumns returns the index of the first column of latest that a migration has yet to add to table.
+func countDescribedColumns(latest *schema.Schema, table *pgtable.Table) int {
+	for index, column := range latest.Columns() {
+		hasName := func(stored pgtable.Column) bool { return stored.Name == column.Name }
+		if !latest.IsDropped(index) && !slices.ContainsFunc(table.Columns, hasName) {
+			return index
+		}
+	}
+	return len(latest.Columns())
 }
