@@ -117,19 +117,18 @@ func (p *patcher) readAnyOwnerReplica(ctx context.Context, shards []int) (readin
 	for owner, owned := range rangejob.GroupByOwner(shards, p.owners) {
 		reads.Go(func() {
 			c := *p.comparer
-			err := tryReplicas(ctx, len(p.candidates[owner]), func(ctx context.Context, index int) error {
+			var expected reading
+			err := tryReplicas(ctx, len(p.candidates[owner]), func(ctx context.Context, index int) (err error) {
 				c.referenceIndex = index
-				expected, err := c.readOwnerRange(ctx, owned, budget)
-				if err == nil {
-					for _, shard := range owned {
-						merged[shard] = expected[shard]
-					}
-				}
+				expected, err = c.readOwnerRange(ctx, owned, budget)
 				return err
 			})
 			var found []suspect
 			if err == nil {
-				found, err = c.findDisputedKeys(ctx, owner, owned, merged)
+				for _, shard := range owned {
+					merged[shard] = expected[shard]
+				}
+				found, err = c.findDisputedKeys(ctx, owner, owned, expected)
 			}
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
