@@ -37,7 +37,7 @@ type comparison struct {
 	roundCounts [tenantCount]int
 }
 
-func (c *comparison) runRound(tenant int, phase []string) {
+func (c *comparison) runRound(tenant int, phase string) {
 	for _, step := range c.proxied.steps {
 		request := message{Step: step, Tenant: fmt.Sprint("tenant", tenant), Number: c.roundCounts[tenant]}
 		actual, expected := c.proxied.sendRequest(request), c.unsplit.sendRequest(request)
@@ -52,6 +52,14 @@ func (c *comparison) runRound(tenant int, phase []string) {
 
 // runPhase runs the commands of tablesplit under the load of all tenants.
 func (c *comparison) runPhase(commandLines ...string) {
+	c.runUnderLoad(strings.Join(commandLines, ", "), func() {
+		for _, commandLine := range commandLines {
+			runCommand(c.T, append(strings.Fields(commandLine), "--config", c.configPath)...)
+		}
+	})
+}
+
+func (c *comparison) runUnderLoad(phase string, run func()) {
 	var tenants sync.WaitGroup
 	commandsDone := make(chan struct{})
 	for tenant := range tenantCount {
@@ -62,7 +70,7 @@ func (c *comparison) runPhase(commandLines ...string) {
 					remainingCount--
 				default:
 				}
-				c.runRound(tenant, commandLines)
+				c.runRound(tenant, phase)
 			}
 		})
 	}
@@ -72,9 +80,7 @@ func (c *comparison) runPhase(commandLines ...string) {
 			c.FailNow()
 		}
 	}()
-	for _, commandLine := range commandLines {
-		runCommand(c.T, append(strings.Fields(commandLine), "--config", c.configPath)...)
-	}
+	run()
 }
 
 func requireEqualRows(t *testing.T, proxyURL, unsplitURL string) {
@@ -123,7 +129,7 @@ func runCycle(t *testing.T, source, shards *pgserver.Server, name string, comman
 	c.runPhase("prepare", "check", "start", "wait --until ready")
 	c.runPhase("cutover --relax-constraints --shards 0,1")
 	c.runPhase("cutover --relax-constraints")
-	runMigration("alter")
+	c.runUnderLoad("the migration", func() { runMigration("alter") })
 	c.runPhase("verify")
 	c.runPhase("rollback")
 	requireEqualRows(t, address.String(), unsplitURL)

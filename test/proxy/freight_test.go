@@ -36,6 +36,7 @@ type freightCluster struct {
 	source, shards *pgserver.Server
 	// These have the application's role. The database at unsplitURL is never split.
 	sourceURL, unsplitURL string
+	proxyURLs             []string
 }
 
 func startServer(t *testing.T, directory, name string) *pgserver.Server {
@@ -120,6 +121,7 @@ func (c *freightCluster) startNodes(hasShardDatabases bool, groupFlags ...string
 	for _, node := range result.Nodes {
 		if node.SQLAddress != "" {
 			address.Host = node.SQLAddress
+			c.proxyURLs = append(c.proxyURLs, address.String())
 		}
 	}
 	c.proxyURL = address.String()

@@ -51,7 +51,7 @@ func findAccount(shard int) string {
 	panic(fmt.Sprint("no account is in shard ", shard))
 }
 
-var accountReplacer = strings.NewReplacer("{a}", findAccount(1), "{b}", findAccount(2))
+var accountReplacer = strings.NewReplacer("{a}", findAccount(1), "{b}", findAccount(2), "{source}", findAccount(3))
 
 // query returns the values of the last result, or the SQLSTATE.
 func (c sqlClient) query(sql string) string {

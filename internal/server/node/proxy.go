@@ -5,12 +5,14 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/server/proxy"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
@@ -23,6 +25,9 @@ const (
 	// proxyDrainTimeout is how long a stopping proxy waits for its clients' transactions.
 	proxyDrainTimeout      = 10 * time.Second
 	proxyControllerTimeout = 2 * time.Second
+	// methodProxyWaits returns a proxy's ListWaits.
+	methodProxyWaits = "proxy.waits"
+	proxyPeerTimeout = time.Second
 )
 
 // isProxyOnly reports whether a node is a proxy without a store or a splitter.
@@ -43,7 +48,7 @@ func (n *node) startProxy() error {
 	options := proxy.Options{
 		Name:             n.self.Name,
 		MetadataSchema:   pgroute.GetMetadataSchema(cmp.Or(source.Schema, "public"), n.cluster.Schema.Table),
-		MayHaveHandedOff: n.mayHaveHandedOff, ListPeers: n.listProxyPeers, TLS: n.tls,
+		MayHaveHandedOff: n.mayHaveHandedOff, ListPeers: n.listProxyPeers, ListPeerWaits: n.listPeerWaits, TLS: n.tls,
 		Limits: n.cluster.Proxy.WithDefaults(), Logger: n.logger,
 	}
 	options.Limits.MaxClients = min(options.Limits.MaxClients, n.descriptors.SQLClientCount)
@@ -62,6 +67,10 @@ func (n *node) startProxy() error {
 	}
 	n.proxy.RegisterMetrics(n.metrics)
 	registerQueryMethods(n.server, n.proxy.Traffic)
+	n.server.Handle(methodProxyWaits, rpc.RightNode, rpc.ServeJSON(
+		func(context.Context, string, admin.Empty) ([]proxy.SessionWait, error) {
+			return n.proxy.ListWaits(), nil
+		}))
 	go n.proxy.Serve(listener)
 	return nil
 }
@@ -149,4 +158,22 @@ func (n *node) listProxyPeers() (peers []proxy.Peer) {
 		}
 	}
 	return peers
+}
+
+// listPeerWaits implements that field of proxy.Options.
+func (n *node) listPeerWaits(ctx context.Context) []proxy.SessionWait {
+	ctx, cancel := context.WithTimeout(ctx, proxyPeerTimeout)
+	defer cancel()
+	peers := n.listProxyPeers()
+	results := make([][]proxy.SessionWait, len(peers))
+	var requests sync.WaitGroup
+	for index, peer := range peers {
+		requests.Go(func() {
+			results[index], _ = rpc.CallJSON[[]proxy.SessionWait](admin.Empty{}, func(body []byte) ([]byte, error) {
+				return n.controller.Router().Pool().Call(ctx, n.controller.ResolveAddress(peer.Name), 0, methodProxyWaits, body)
+			})
+		})
+	}
+	requests.Wait()
+	return slices.Concat(results...)
 }

@@ -42,13 +42,17 @@ func (s *session) forwardReplies(server *serverConnection) (isServerWaiting bool
 		server.hasCommitted = false
 		s.isReplying = true
 		s.mutex.Unlock()
+		var writeErr error
 		if hasChangedDefinition || hasChangedReferences {
-			notice := s.proxy.followCommit(hasChangedDefinition, hasChangedReferences)
+			var notice []byte
+			notice, writeErr = s.followCommit(hasChangedDefinition, hasChangedReferences)
 			if isIdle {
 				server.replies = slices.Insert(server.replies, max(len(server.replies)-readyForQueryLength, 0), notice...)
 			}
 		}
-		writeErr := s.socket.Write(server.replies)
+		if writeErr == nil {
+			writeErr = s.socket.Write(server.replies)
+		}
 		s.mutex.Lock()
 		s.isReplying, server.replies = false, resetBuffer(server.replies)
 		if writeErr != nil {
@@ -180,6 +184,10 @@ func (s *session) handleError(server *serverConnection, head *request, frame pgw
 		return true, nil
 	}
 	from, refusal := head.origin, head.refusal
+	frame, isVictim := s.translateCancel(server, frame)
+	if isVictim {
+		refusal = errDeadlock
+	}
 	if from == forReset {
 		// The server skips the client's batch, and no later one has been sent.
 		failure := pgwire.DecodeError(body)

@@ -86,14 +86,19 @@ func (s *session) cancelStatement() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	server := s.server
-	if s.isProcessing && (server == nil || !server.requests.hasClientRequest()) {
+	switch {
+	case server != nil && server.requests.hasClientRequest(),
+		s.routing.isAwaitingLock && s.routing.attempt.state == attemptOpen:
+		s.sendCancel()
+	case s.isProcessing:
 		s.isCancelPending = true
 		s.interruptWait()
-		return
 	}
-	if server == nil || !server.requests.hasClientRequest() {
-		return
-	}
+}
+
+// sendCancel releases the mutex while the request is under way.
+func (s *session) sendCancel() {
+	server := s.server
 	s.cancelCount++
 	s.mutex.Unlock()
 	err := server.upstream.Host.SendCancel(context.Background(), server.upstream.CancelKey)

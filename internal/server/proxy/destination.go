@@ -91,6 +91,8 @@ func (d decider) chooseSource(plan *route.Plan) (destination, error) {
 // chooseTotal is for a read across shards.
 func (d decider) chooseTotal(plan *route.Plan) (destination, error) {
 	switch {
+	case plan.Has(route.ReadsSystemColumn):
+		return destination{}, route.ErrSystemColumn
 	case d.isBoundToShard() && plan.Has(route.WritesSource):
 		return destination{}, route.ErrTwoSides
 	case d.isBoundToShard() && d.hasSnapshot:

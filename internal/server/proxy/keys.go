@@ -33,11 +33,14 @@ func (s *session) resolveKeys(found *subject) error {
 	for _, key := range routing.target.Keys {
 		routing.shards = addShard(routing.shards, s.proxy.computeShard(key))
 	}
-	return nil
+	return s.addSequenceShards(found.plan)
 }
 
 func (s *session) resolveTarget(found *subject) error {
 	routing := &s.routing
+	if found.plan.Has(route.NeedsEvaluation) {
+		routing.target.Evaluate = s.evaluateFunction
+	}
 	if found.execution != nil {
 		return found.statement.Resolve(found.execution.arguments, &routing.target)
 	}

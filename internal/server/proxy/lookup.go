@@ -2,14 +2,10 @@ package proxy
 
 import (
 	"errors"
-	"fmt"
 	"hash/maphash"
 	"slices"
 	"strconv"
-	"strings"
 	"sync/atomic"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 )
@@ -218,7 +214,7 @@ func (s *session) locateRows(
 			return located, true, err
 		}
 	}
-	if !plan.Has(changesShard) && !d.isBoundToShard() && !d.hasSnapshot {
+	if !plan.Has(changesShard|route.ReadsSystemColumn) && !d.isBoundToShard() && !d.hasSnapshot {
 		return nil, false, nil
 	}
 	if err := s.awaitTotal(&route.Plan{Kind: route.Lookup, Tables: []*route.Table{lookup.Table}}); err != nil {
@@ -241,46 +237,30 @@ func (s *session) locateRows(
 	return shards, true, nil
 }
 
-var arrayElementEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
-
-// formatArray returns the text of an array with at least one element.
-func formatArray(values []string) string {
-	elements := make([]string, len(values))
-	for index, value := range values {
-		elements[index] = arrayElementEscaper.Replace(value)
-	}
-	return `{"` + strings.Join(elements, `","`) + `"}`
-}
-
 // queryShards returns the shards of the rows that a side has for a lookup, and their number. It runs as the client.
 func (s *session) queryShards(chosen destination, lookup *route.RowLookup) (shards []int, rowCount int, err error) {
 	if !s.routing.ownership.IsConfirmed && chosen.side.isSource() && len(chosen.shards) > 0 {
 		return nil, 0, errRetry
 	}
-	var conditions, arguments []string
-	for index, column := range lookup.Columns {
-		values, format := lookup.Values[index], "%s = $%d"
-		argument := values[0]
-		if len(values) > 1 {
-			argument, format = formatArray(values), "%s = ANY($%d)"
-		}
-		conditions = append(conditions, fmt.Sprintf(format, pgx.Identifier{column.Name}.Sanitize(), index+1))
-		arguments = append(arguments, argument)
-	}
-	query := "SELECT " + pgx.Identifier{lookup.Table.ShardKey}.Sanitize() + "::pg_catalog.text FROM " +
-		pgx.Identifier{chosen.side.schema, lookup.Table.Name}.Sanitize() + " WHERE " + strings.Join(conditions, " AND ")
+	query, arguments := lookup.BuildQuery(chosen.side.schema)
 	s.proxy.metrics.lookupCount.Add(1)
 	keys, err := s.runQuery(chosen, query, arguments...)
 	if err != nil {
 		return nil, 0, err
 	}
-	catalog := s.proxy.source.Catalog.GetRouting()
+	shards, err = s.proxy.computeShards(keys)
+	return shards, len(keys), err
+}
+
+// computeShards takes shard keys as a server has printed them.
+func (p *Proxy) computeShards(keys []string) (shards []int, err error) {
+	catalog := p.source.Catalog.GetRouting()
 	for _, key := range keys {
 		normalized, isValid := catalog.NormalizeKey(key)
 		if !isValid {
-			return nil, 0, route.ErrUnknownValue
+			return nil, route.ErrUnknownValue
 		}
-		shards = addShard(shards, s.proxy.computeShard(normalized))
+		shards = addShard(shards, p.computeShard(normalized))
 	}
-	return shards, len(keys), nil
+	return shards, nil
 }

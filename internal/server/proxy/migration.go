@@ -1,10 +1,9 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -102,8 +101,8 @@ func (s *session) readDefinition() ([]property, error) {
 	for index, name := range names {
 		shardKeys[index] = group.ShardKeys[name]
 	}
-	values, err := s.runQuery(
-		destination{side: s.proxy.sourceSide}, definitionQuery, group.Schema, formatArray(names), formatArray(shardKeys))
+	values, err := s.runQuery(destination{side: s.proxy.sourceSide}, definitionQuery,
+		group.Schema, route.FormatArray(names), route.FormatArray(shardKeys))
 	var properties []property
 	for row := range slices.Chunk(values, 3) {
 		properties = append(properties, property{row[0], row[1], row[2]})
@@ -167,29 +166,41 @@ var errUncheckedDDL = &route.Refusal{
 	Fix:    "Send it apart from COPY, and with its Execute right after its Bind, or run it with `tablesplit migrate`.",
 }
 
-// followCommit returns the notice that precedes the end of a transaction, once the shards have what that has changed
-// on the source. It runs without the session's mutex.
-func (p *Proxy) followCommit(hasChangedDefinition, hasChangedReferences bool) (notice []byte) {
-	var failures error
+// followCommit precedes the reply to a commit, and runs without the session's mutex. It returns once the shards have
+// what the transaction has changed on the source, or with a warning for the client. After an error the client must not
+// get the reply.
+func (s *session) followCommit(hasChangedDefinition, hasChangedReferences bool) (notice []byte, err error) {
+	p := s.proxy
 	if hasChangedDefinition {
 		if err := p.options.Migrator.Migrate(p.lifetime); err != nil {
-			failures = fmt.Errorf("the source has the change, but `tablesplit migrate` has yet to succeed: %w", err)
+			p.options.Logger.Warn("the source has a change, but `tablesplit migrate` has yet to succeed", "error", err)
+			const warningCode = "01000"
+			notice = pgwire.AppendError(nil, "WARNING", pgwire.NewError(warningCode,
+				"the transaction has not reached every shard; `tablesplit status` and the proxy's log have the cause"))
+			notice[0] = pgwire.NoticeResponse
 		}
 		p.source.Catalog.RecordChange()
 	}
 	if _, hasLease := p.source.Ownership.GetLast(); hasChangedReferences && !hasLease {
-		if _, _, err := p.waits.references.Await(nil); err != nil {
-			p.waits.areReferencesBehind.Store(true)
-			failures = errors.Join(failures, fmt.Errorf("a shard lacks the change of a reference table: %w", err))
+		return notice, s.awaitCommittedReferences()
+	}
+	return notice, nil
+}
+
+// awaitCommittedReferences has no timeout, like synchronous replication: the other proxies know nothing of the commit,
+// so it can be acknowledged only when no shard has the old rows.
+func (s *session) awaitCommittedReferences() error {
+	for {
+		_, _, err := s.proxy.waits.references.Await(nil)
+		if err == nil {
+			return nil
+		}
+		s.proxy.options.Logger.Warn("a commit waits for a shard to get its change of a reference table", "error", err)
+		s.mutex.Lock()
+		failure := cmp.Or(s.failure, s.proxy.lifetime.Err())
+		s.mutex.Unlock()
+		if failure != nil {
+			return failure
 		}
 	}
-	if failures == nil {
-		return nil
-	}
-	p.options.Logger.Warn("a commit on the source has not reached the shards", "error", failures)
-	const warningCode = "01000"
-	notice = pgwire.AppendError(nil, "WARNING", pgwire.NewError(warningCode,
-		"the transaction has not reached every shard; `tablesplit status` and the proxy's log have the cause"))
-	notice[0] = pgwire.NoticeResponse
-	return notice
 }

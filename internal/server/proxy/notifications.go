@@ -116,6 +116,25 @@ func (p *Proxy) relayNotification(notification *pgconn.Notification) {
 	}
 }
 
+// endListeningSessions tells the listeners that they may have missed notifications, as a lost connection to one server does.
+func (p *Proxy) endListeningSessions() {
+	if !p.source.Ownership.PeekLast().IsDivided {
+		return
+	}
+	var sessions []*session
+	p.subscriptions.mutex.Lock()
+	for _, listeners := range p.subscriptions.sessions {
+		sessions = slices.AppendSeq(sessions, maps.Keys(listeners))
+	}
+	p.subscriptions.mutex.Unlock()
+	for _, s := range sessions {
+		s.mutex.Lock()
+		s.fail(pgwire.NewError(pgwire.ConnectionFailure,
+			"the proxy was disconnected from a shard's database, so the session may have missed notifications"))
+		s.mutex.Unlock()
+	}
+}
+
 // deliverNotifications is for a session that is outside a transaction, and whose channels are known.
 func (s *session) deliverNotifications() {
 	listener := &s.routing.listener

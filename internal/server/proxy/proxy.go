@@ -65,6 +65,8 @@ type Options struct {
 	MayHaveHandedOff func(needsCurrentAnswer bool) bool
 	// ListPeers returns the other proxies, which share the server and may receive this one's cancel requests.
 	ListPeers func() []Peer
+	// ListPeerWaits returns the ListWaits of those that answer in time. Only a proxy with Shards needs it.
+	ListPeerWaits func(context.Context) []SessionWait
 	// TLS has the proxy's certificate, and the authority of its peers'. If it is nil, only loopback clients are served.
 	TLS *tls.Config
 	// Limits has no zero field except PoolSize.
@@ -131,7 +133,7 @@ func New(options Options) (*Proxy, error) {
 		return nil, err
 	}
 	p.planner, p.hints = route.NewPlanner(planCacheBytes), newHintCache()
-	p.Traffic = traffic.NewRecorder(traffic.Options{ShardCount: len(options.Shards), FindKeys: p.source.FindKeys})
+	p.Traffic = traffic.NewRecorder(traffic.Options{ShardCount: len(options.Shards), FindKeys: p.source.SampleKeys})
 	p.subscriptions.sessions = map[string]map[*session]bool{}
 	p.initializeWaits()
 	if err := p.openSides(); err != nil {
@@ -158,6 +160,9 @@ func New(options Options) (*Proxy, error) {
 			}
 		}
 	})
+	if len(options.Shards) > 0 {
+		p.goroutines.Go(func() { p.detectDeadlocks(ctx) })
+	}
 	return p, nil
 }
 

@@ -31,6 +31,9 @@ type routingState struct {
 	// lastShard is where the last statement with a key has run, and lastWriteSide where the last write has.
 	lastShard     int
 	lastWriteSide *side
+	insertions    []insertion
+	// isAwaitingLock means that a cancel request applies to the router's own query.
+	isAwaitingLock bool
 	// lastShardScore is negative if lastShard has been a poor hint.
 	lastShardScore int
 	// These delay the reply to the commit until the shards have the change.
@@ -237,8 +240,8 @@ func (s *session) continuesOnServer(subject *subject) bool {
 	}
 	plan := subject.plan
 	if plan.Kind != route.Keyed || plan.Has(route.GeneratesKey|route.DeclaresCursor|route.AssignsKey) ||
-		subject.unit.isPartial || s.resolveTarget(subject) != nil ||
-		len(s.routing.target.InsertedValues) > 0 && !server.side.isSource() {
+		plan.Has(route.NeedsEvaluation) || len(plan.SequenceTables) > 0 || subject.unit.isPartial ||
+		s.resolveTarget(subject) != nil || len(s.routing.target.WrittenValues) > 0 && s.routing.ownership.IsDivided {
 		return false
 	}
 	if _, hasLease := s.proxy.source.Ownership.GetLast(); hasLease {

@@ -19,14 +19,12 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 			return err
 		}
 	}
-	if found.plan.Has(route.ReadsReference) && !chosen.side.isSource() {
-		if err := s.requireCurrentReferences(); err != nil {
-			return err
-		}
+	if err := s.requireSideValues(found, chosen.side); err != nil {
+		return err
 	}
 	if found.plan.Has(route.WritesReference) && s.routing.ownership.IsDivided &&
 		!s.routing.transaction.hasWrittenReference {
-		// While a shard cannot follow, the write fails here. After its commit nothing could hide the old rows everywhere.
+		// While a shard cannot follow, the write fails here, rather than wait at its commit.
 		if _, err := s.awaitStreams(s.proxy.waits.references); err != nil {
 			return err
 		}
@@ -70,7 +68,8 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 	server.mayMoveRow = found.plan.Has(route.AssignsKey) && !chosen.side.isSource() &&
 		s.mayAssignOtherShard(chosen.side)
 	s.routing.endsImplicitBlock = !transaction.isExplicit && server.isBatchOpen && server.hasOwnCallInBatch &&
-		found.query != nil && len(found.query.Statements) == 1 && found.plan.Kind != route.Transaction
+		found.query != nil && len(found.query.Statements) == 1 && found.plan.Kind != route.Transaction &&
+		!found.plan.Has(route.HasSeveralCommands)
 	err = s.forwardUnit(u, sendsSync)
 	server.query, s.routing.endsImplicitBlock = nil, false
 	if err == nil && isAttempt {
@@ -167,6 +166,7 @@ func (s *session) recordStatement(found *subject, chosen destination) {
 	if found.hasNamedPortal || u.has(bindStep) && !u.has(executeStep) || found.keepsState() {
 		s.server.part.hasState = true
 	}
+	s.recordSideValues(plan, chosen)
 	s.recordHiddenSettings(found)
 }
 
@@ -174,7 +174,7 @@ func (s *session) recordStatement(found *subject, chosen destination) {
 // statement trigger then makes the side check, which the server would otherwise run twice.
 func (s *session) isCheckedByTrigger(found *subject, chosen destination) bool {
 	u, plan := found.unit, found.plan
-	return plan.Has(route.WritesShard) && !plan.Has(route.GeneratesKey) && !chosen.side.isSource() &&
-		(u.isQuery() || u.needsSync && u.has(executeStep)) && !u.isPartial &&
+	return plan.Has(route.WritesShard) && !plan.Has(route.GeneratesKey|route.HasSeveralCommands) &&
+		!chosen.side.isSource() && (u.isQuery() || u.needsSync && u.has(executeStep)) && !u.isPartial &&
 		!s.routing.transaction.isOpen() && !s.hasAnyState() && !s.hasSnapshotIsolation()
 }

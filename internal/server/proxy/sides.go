@@ -100,7 +100,7 @@ func (p *Proxy) openSides() error {
 			if err != nil {
 				return err
 			}
-			d.listener = d.catalog.NewListener(p.relayNotification)
+			d.listener = d.catalog.NewListener(p.relayNotification, p.endListeningSessions)
 			opened[location.Database], p.databases = d, append(p.databases, d)
 		}
 		p.shardSides = append(p.shardSides, newSide(shard, d, location.Schema, options))

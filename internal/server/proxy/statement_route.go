@@ -113,6 +113,8 @@ func (s *session) tryDivided(subject *subject) error {
 		})
 	case subject.readsSequenceValue() && s.routing.lastWriteSide != nil:
 		return s.sendUnit(subject, destination{side: s.routing.lastWriteSide})
+	case plan.Kind == route.Tableless && plan.Has(route.ReturnsStartTime) && transaction.startTimeSide != nil:
+		return s.sendUnit(subject, destination{side: transaction.startTimeSide})
 	case plan.Kind == route.Tableless || plan.Kind == route.Setting:
 		return s.sendUnit(subject, destination{side: s.getCurrentSide()})
 	}

@@ -166,7 +166,7 @@ func (s *session) planSubject(found *subject) error {
 		found.isSplit = !slices.Contains(found.text.Names, "concurrently")
 	case u.isQuery() && !s.routing.transaction.isExplicit && s.hasAnyState():
 		// The Query would commit the open batch on one connection, before the router has seen its result.
-		found.isSplit = found.text.Flags&sqltext.MayCopy == 0
+		found.isSplit = found.text.Flags&sqltext.MayCopy == 0 && !found.plan.Has(route.HasSeveralCommands)
 	}
 	return nil
 }

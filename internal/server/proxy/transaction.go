@@ -59,6 +59,13 @@ type transaction struct {
 	wasBoundUndivided bool
 	// definition is that of the group before the transaction's first DDL.
 	definition []property
+	// valueLockCount counts the locks on unique values.
+	valueLockCount int
+	// startTimeSide has the connection that has returned now(), unless that has been left.
+	startTimeSide                            *side
+	hasReturnedStartTime, hasStoredStartTime bool
+	// deadlockVictim is where a statement has been canceled to end a deadlock.
+	deadlockVictim *serverConnection
 	// heldTables had held rows when the source's snapshot was taken.
 	heldTables []string
 

@@ -5,27 +5,48 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/zeebo/xxh3"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 )
 
 // A shard enforces a unique key only for its own rows. That suffices where the operator has relaxed the key, and where
-// a default fills it. So the proxy looks in the other shards for a value that replaces such a default, and for any unique
-// value of a row whose shard it chooses itself.
+// a default fills it. For the other values (route.Target.WrittenValues) a statement does what an index would:
+//
+//  1. It takes an advisory lock on the value, on the source. That part of the transaction ends after the one with the
+//     writes, so every earlier writer of the value, through any proxy, has then committed or rolled back.
+//  2. It waits for the total table, which then has those writers' rows.
+//  3. It looks there for the value in another shard.
+
+// maxValueLockCount limits a transaction's share of the server's lock table. Beyond it, it locks all values of a table.
+const maxValueLockCount = 500
+
+// lockValuesQuery takes the table, its lock and the values' locks. It returns the role's rights.
+const lockValuesQuery = `SELECT pg_catalog.has_any_column_privilege(name, 'INSERT, UPDATE'),
+	pg_catalog.has_table_privilege(name, 'SELECT'), pg_catalog.row_security_active(name),
+	CASE WHEN $3::pg_catalog.int8[] = '{}' THEN pg_catalog.pg_advisory_xact_lock($2::pg_catalog.int8)
+		ELSE pg_catalog.pg_advisory_xact_lock_shared($2) END,
+	(SELECT pg_catalog.count(pg_catalog.pg_advisory_xact_lock(key)) FROM pg_catalog.unnest($3) key)
+	FROM (SELECT $1::pg_catalog.text) given(name)`
+
+// tableRights are those of the client's role.
+type tableRights struct{ canWrite, canRead, hasRowSecurity bool }
 
 var errValueInOtherShard = &route.Refusal{
-	Reason: "the statement may insert a unique value that a row of another shard has",
+	Reason: "the statement may write a unique value that a row of another shard has",
 	Fix:    "Leave the value to the column's default, or delete the other row first.",
 }
 
-// chooseNewShard sends equal unique values to one shard, whose index then decides between concurrent inserts.
+// chooseNewShard sends equal unique values to one shard, where ON CONFLICT finds a row that is inserted meanwhile.
 func (s *session) chooseNewShard() int {
 	target := &s.routing.target
-	for _, lookups := range [][]route.RowLookup{target.InsertedValues, target.Lookups} {
+	for _, lookups := range [][]route.RowLookup{target.WrittenValues, target.Lookups} {
 		if len(lookups) > 0 {
 			return s.proxy.computeShard(lookups[0].Values[0][0])
 		}
@@ -33,43 +54,119 @@ func (s *session) chooseNewShard() int {
 	return rand.IntN(len(s.proxy.shardSides))
 }
 
-// requireUniqueValues precedes an insert on a shard. The source's own indexes cover every shard.
+// requireUniqueValues precedes a statement while some shard is cut over.
 func (s *session) requireUniqueValues(found *subject, chosen destination) error {
-	plan, hasWaited := found.plan, false
-	if chosen.side.isSource() || plan.Kind != route.Keyed && plan.Kind != route.Lookup {
+	written := s.routing.target.WrittenValues
+	if !found.plan.WritesUniqueValues() || len(written) == 0 {
 		return nil
 	}
-	for index := range s.routing.target.InsertedValues {
-		lookup := &s.routing.target.InsertedValues[index]
-		if !plan.Has(route.GeneratesKey) && (len(lookup.Columns) > 1 || !lookup.Columns[0].HasDefault) {
-			continue
+	// A held row of the table does not matter, since the total table has another with its unique value.
+	anyRow := &route.Plan{Kind: route.Source}
+	if chosen.awaitsTotal {
+		// The lock's query takes the transaction's snapshot.
+		if err := s.awaitTotal(anyRow); err != nil {
+			return err
 		}
-		if !hasWaited {
-			// A held row of the table does not matter, since the total table has another with its unique value.
-			if err := s.awaitTotal(&route.Plan{Kind: route.Source}); err != nil {
-				return err
-			}
-			hasWaited = true
+	}
+	rights, hadState := make([]tableRights, len(written)), s.hasAnyState()
+	for index := range written {
+		var err error
+		if rights[index], err = s.lockValues(&written[index]); err != nil {
+			return err
 		}
-		shards, _, err := s.queryShards(destination{side: s.proxy.sourceSide}, lookup)
-		const insufficientPrivilege = "42501"
-		if failure, isFailure := errors.AsType[statementError](err); isFailure && failure.Code == insufficientPrivilege &&
-			!s.hasState(s.server) {
-			// A role may insert what it may not read.
-			continue
-		}
+	}
+	if err := s.awaitTotal(anyRow); err != nil {
+		return err
+	}
+	if chosen.side.isSource() {
+		// Its own index now has every shard's rows. The statement follows on this connection, and if a handoff
+		// prevents that, it takes its locks again.
+		s.server.part.hasState = hadState || chosen.awaitsTotal
+		return nil
+	}
+	for index := range written {
+		shards, err := s.findValueShards(&written[index], rights[index])
 		if err != nil {
 			return err
 		}
 		if slices.ContainsFunc(shards, func(shard int) bool { return shard != chosen.side.shard }) {
-			return s.proxy.newDuplicateError(lookup)
+			return s.proxy.newDuplicateError(&written[index], rights[index])
 		}
 	}
 	return nil
 }
 
+// listValueLocks returns the sorted lock keys of a lookup's values, or none if it has over maxCount.
+func listValueLocks(lookup *route.RowLookup, maxCount int) (keys []string) {
+	hashes := []uint64{xxh3.HashString(lookup.Table.Name)}
+	for index, column := range lookup.Columns {
+		if column.Type == route.OtherType && column.TypeName != "citext" {
+			continue // Equal values can have several texts.
+		}
+		values := slices.Compact(slices.Sorted(slices.Values(lookup.Values[index])))
+		if len(hashes)*len(values) > maxCount {
+			return nil
+		}
+		var combined []uint64
+		for _, hash := range hashes {
+			for _, value := range values {
+				combined = append(combined, xxh3.HashStringSeed(column.Name+" "+strings.ToLower(value), hash))
+			}
+		}
+		hashes = combined
+	}
+	for _, hash := range slices.Sorted(slices.Values(hashes)) {
+		keys = append(keys, formatLockKey(hash))
+	}
+	return keys
+}
+
+func formatLockKey(hash uint64) string { return strconv.FormatInt(int64(hash), 10) }
+
+func (s *session) lockValues(lookup *route.RowLookup) (tableRights, error) {
+	routing, source := &s.routing, s.proxy.sourceSide
+	keys := listValueLocks(lookup, maxValueLockCount-routing.transaction.valueLockCount)
+	table := pgx.Identifier{source.schema, lookup.Table.Name}.Sanitize()
+	routing.isAwaitingLock = true
+	values, err := s.runQuery(destination{side: source}, lockValuesQuery,
+		table, formatLockKey(xxh3.HashString(table)), route.FormatArray(keys))
+	if routing.isAwaitingLock = false; err != nil {
+		return tableRights{}, err
+	}
+	s.server.part.hasState = true
+	routing.transaction.valueLockCount += len(keys)
+	return tableRights{canWrite: values[0] == "t", canRead: values[1] == "t", hasRowSecurity: values[2] == "t"}, nil
+}
+
+// findValueShards sees, like an index, the rows that the client may not read. A role that may not write learns nothing.
+func (s *session) findValueShards(lookup *route.RowLookup, rights tableRights) (shards []int, err error) {
+	if !rights.canWrite || lookup.DependsOnSession() && !rights.canRead {
+		return nil, nil
+	}
+	if lookup.DependsOnSession() {
+		shards, _, err = s.queryShards(destination{side: s.proxy.sourceSide}, lookup)
+		return shards, err
+	}
+	s.proxy.metrics.lookupCount.Add(1)
+	var keys []string
+	err = s.runUnlocked(func() (err error) {
+		keys, err = s.proxy.source.FindKeys(lookup)
+		return err
+	})
+	const dataException = "22"
+	switch {
+	case s.failure != nil:
+		return nil, s.failure
+	case strings.HasPrefix(pgwire.GetCode(err), dataException):
+		return nil, nil // The statement fails on the same value.
+	case err != nil:
+		return nil, errors.Join(errRetry, err)
+	}
+	return s.proxy.computeShards(keys)
+}
+
 // newDuplicateError returns the server's own error if the statement certainly inserts the value.
-func (p *Proxy) newDuplicateError(lookup *route.RowLookup) error {
+func (p *Proxy) newDuplicateError(lookup *route.RowLookup, rights tableRights) error {
 	var names, values []string
 	for index, column := range lookup.Columns {
 		names, values = append(names, column.Name), append(values, lookup.Values[index]...)
@@ -82,10 +179,13 @@ func (p *Proxy) newDuplicateError(lookup *route.RowLookup) error {
 	}
 	const uniqueViolation = "23505"
 	constraint := lookup.Table.UniqueKeys[index].Name
-	return statementError{&pgconn.PgError{
+	failure := &pgconn.PgError{
 		Severity: pgwire.SeverityError, Code: uniqueViolation,
 		Message:    fmt.Sprintf(`duplicate key value violates unique constraint "%s"`, constraint),
-		Detail:     fmt.Sprintf("Key (%s)=(%s) already exists.", strings.Join(names, ", "), strings.Join(values, ", ")),
 		SchemaName: p.sourceSide.schema, TableName: lookup.Table.Name, ConstraintName: constraint,
-	}}
+	}
+	if rights.canRead && !rights.hasRowSecurity {
+		failure.Detail = fmt.Sprintf("Key (%s)=(%s) already exists.", strings.Join(names, ", "), strings.Join(values, ", "))
+	}
+	return statementError{failure}
 }

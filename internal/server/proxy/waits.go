@@ -91,9 +91,7 @@ func (s *session) sleep(delay time.Duration) error {
 // streamWaits shares each wait for the streams between all sessions that need it.
 type streamWaits struct {
 	total, heldTables, references *source.SharedWait[*heldTables]
-	// areReferencesBehind means that the wait after a commit has failed, and none has succeeded since.
-	areReferencesBehind atomic.Bool
-	lastHeldTables      atomic.Pointer[heldTables]
+	lastHeldTables                atomic.Pointer[heldTables]
 }
 
 type heldTables struct {
@@ -117,11 +115,7 @@ func (p *Proxy) initializeWaits() {
 	}
 	p.waits.total, p.waits.heldTables = share(Streams.AwaitTotal), share(Streams.ListHeldTables)
 	p.waits.references = source.NewSharedWait(func() (*heldTables, error) {
-		err := p.retryCatchUp(p.options.Streams.AwaitReferences)
-		if err == nil {
-			p.waits.areReferencesBehind.Store(false)
-		}
-		return nil, err
+		return nil, p.retryCatchUp(p.options.Streams.AwaitReferences)
 	})
 }
 
@@ -220,13 +214,4 @@ func (s *session) isHeld(table string) (bool, error) {
 		}
 	}
 	return slices.Contains(held.names, table), nil
-}
-
-// requireCurrentReferences precedes a read of a shard's reference tables, which may lack an acknowledged commit.
-func (s *session) requireCurrentReferences() error {
-	if !s.proxy.waits.areReferencesBehind.Load() {
-		return nil
-	}
-	_, err := s.awaitStreams(s.proxy.waits.references)
-	return err
 }

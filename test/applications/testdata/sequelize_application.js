@@ -40,7 +40,11 @@ const listItems = async (shipment) =>
 
 const steps = {
   async findOrCreateAccount(tenant, number) {
-    return (await Account.findCreateFind({ where: { name: `${tenant}-${number % 3}` } }))[1];
+    return (await Account.findOrCreate({ where: { name: `${tenant}-${number % 3}` } }))[1];
+  },
+  async findOrCreateTakenName(tenant, number) {
+    const where = { balance: -1 - number };
+    return Account.findOrCreate({ where, defaults: { name: `${tenant}-${number % 3}` } }).catch((error) => error.name);
   },
   async upsertCarrier(tenant, number) {
     return (await Carrier.upsert({ code: `${tenant}-${number >> 1}`, rate: number }))[0].rate;
@@ -87,6 +91,11 @@ const steps = {
     const rows = ["a", "e"].map((sku) => ({ shipmentId: shipment.id, sku, quantity: 9 }));
     await Item.bulkCreate(rows, { updateOnDuplicate: ["quantity"], conflictAttributes: ["shipmentId", "sku"] });
     return listItems(shipment);
+  },
+  async findOrCreateItem(tenant, number) {
+    const where = { shipmentId: (await findShipment(tenant, number)).id, sku: "f" };
+    const results = await Promise.all([1, 2].map(() => Item.findOrCreate({ where, defaults: { quantity: 4 } })));
+    return results.map(([item, isCreated]) => [item.quantity, isCreated]).sort();
   },
   async upsertShipment(tenant, number) {
     const { id, accountId, tracking } = await findShipment(tenant, number);

@@ -25,12 +25,16 @@ type analysis struct {
 
 	occurrences []*occurrence
 	subqueries  map[*ast.SubLink]*relation
-	rewrites    map[int]rewrite
+	// sequenceName is the last call of pg_get_serial_sequence that a shard can answer.
+	sequenceName *ast.FuncCall
+	rewrites     map[int]rewrite
 	// hiddenFlags is the reach of the views, functions and triggers. sourceName is the first to need the source.
 	hiddenFlags reach
 	sourceName  string
 	// directCondition is the WHERE that every row of the result satisfies, if there is one.
 	directCondition *condition
+	// unknownKeyRefusal is set if a unique value that has to be looked up is not a constant.
+	unknownKeyRefusal *Refusal
 	// isExplainOnly marks EXPLAIN without ANALYZE.
 	isExplainOnly bool
 
@@ -156,6 +160,9 @@ func (a *analysis) checkCompleteness() {
 	selectCount, lockingClauseCount := 0, 0
 	for i, current := range a.lexemes {
 		previous, next := a.lexemes.get(i-1), a.lexemes.get(i+1)
+		if a.lexemes.mentionsStartTime(i) {
+			a.plan.Flags |= UsesStartTime
+		}
 		switch {
 		case current.matches("select") && !previous.matches(".", "as"):
 			selectCount++
@@ -183,6 +190,7 @@ func (a *analysis) chooseRoute() {
 	if a.isExplainOnly {
 		plan.Flags &^= writeFlags | GeneratesKey | AssignsKey
 		a.hiddenFlags &^= writeFlags
+		plan.writtenValues, plan.InsertedTables, a.unknownKeyRefusal = nil, nil, nil
 	}
 	if !plan.Has(ReadsShard) {
 		if plan.Has(UsesSequence) {
@@ -211,7 +219,7 @@ func (a *analysis) chooseRoute() {
 		}
 		return
 	}
-	plan.Kind, plan.keys, plan.lookups = CrossShardRead, nil, nil
+	plan.Kind, plan.keys, plan.lookups, plan.writtenValues = CrossShardRead, nil, nil, nil
 	if plan.Has(WritesShard | LocksShard) {
 		a.refuse(refusal)
 	}

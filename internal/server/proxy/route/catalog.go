@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -21,6 +22,10 @@ const (
 	NumericType
 	BooleanType
 	DateType
+	// NewCatalog gives these to a shard key. See keyOnlyTypes.
+	timestampType
+	networkType
+	hardwareAddressType
 )
 
 // Column is a column of a co-located or reference table.
@@ -31,11 +36,13 @@ type Column struct {
 	// TypeOID is the source's OID of the type, or of a domain's base type. TypeName is its name without the schema.
 	TypeOID  uint32
 	TypeName string
-	// DomainOID is 0 unless the type is a domain. Scale is that of a NumericType.
+	// DomainOID is 0 unless the type is a domain. Scale is that of a NumericType or a timestamp.
 	DomainOID uint32
 	Scale     int
 	// IsNotNull and HasDefault are pg_attribute's. An identity column has a default.
 	IsNotNull, HasDefault bool
+	// IsGenerated means that the default is from a sequence, or a random UUID. UsesStartTime means that it calls now().
+	IsGenerated, UsesStartTime bool
 }
 
 // ForeignKey is a validated foreign key between co-located tables. It joins rows of one shard key (R24).
@@ -64,6 +71,8 @@ type Table struct {
 	// UniqueKeys has the primary key first.
 	UniqueKeys  []UniqueKey
 	ForeignKeys []ForeignKey
+	// UsesStartTime means that a trigger calls now().
+	UsesStartTime bool
 
 	// locators has the ways to find a row's shard, best first. NewCatalog sets it.
 	locators []locator
@@ -127,8 +136,8 @@ func NewCatalog(schema string, tables []*Table, objects []Object, code []Code) *
 	c := &Catalog{Schema: schema, tables: map[string]*Table{}, objects: map[objectKey][]Object{}}
 	for _, table := range tables {
 		c.tables[table.Name] = table
-		if c.keyColumn == nil {
-			c.keyColumn = table.GetColumn(table.ShardKey)
+		if key := table.GetColumn(table.ShardKey); key != nil {
+			key.Type, c.keyColumn = cmp.Or(key.Type, keyOnlyTypes[key.TypeOID]), cmp.Or(c.keyColumn, key)
 		}
 	}
 	for _, table := range tables {

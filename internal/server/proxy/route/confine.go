@@ -24,11 +24,14 @@ type binding struct {
 	children []lookupPlan
 	keys     []value
 	lookups  []lookupPlan
+	// sequenceTables is as in Plan.
+	sequenceTables []*Table
 }
 
 func (b *binding) add(other *binding) {
 	b.children = append(b.children, other.children...)
 	b.keys = append(b.keys, other.keys...)
+	b.sequenceTables = append(b.sequenceTables, other.sequenceTables...)
 	for _, lookup := range other.lookups {
 		const maxSearchedCount = 16
 		index := -1
@@ -58,10 +61,14 @@ func (a *analysis) confineOccurrences() *Refusal {
 			return newUnconfinedRefusal(current.table, current.isInserted)
 		}
 	}
+	if a.unknownKeyRefusal != nil {
+		return a.unknownKeyRefusal
+	}
 	a.plan.keys, a.plan.lookups, a.plan.children = total.keys, total.lookups, total.children
+	a.plan.SequenceTables = total.sequenceTables
 	// Another command can have a result or an effect although no row satisfies its WHERE.
 	isDirect = isDirect && a.lexemes[0].matches("select", "update", "delete")
-	if isDirect && len(total.keys) == 0 && len(total.lookups) == 1 {
+	if isDirect && len(total.keys)+len(total.sequenceTables)+len(a.plan.writtenValues) == 0 && len(total.lookups) == 1 {
 		a.plan.lookups[0].isDirect = true
 	}
 	return nil
@@ -141,14 +148,18 @@ func (a *analysis) bindLocator(target *occurrence, candidate locator, equalities
 		}
 		values[i] = best.values
 	}
+	found := &binding{}
+	if slices.ContainsFunc(values[0], value.isSequenceValue) {
+		found.sequenceTables = []*Table{a.findSequenceTable(candidate)}
+	}
 	switch {
 	case len(values[0]) == 0:
-		return &binding{}
+		return found
 	case candidate.target == nil:
-		return &binding{keys: values[0]}
+		found.keys = values[0]
+		return found
 	}
-	lookup := lookupPlan{table: candidate.target, columns: candidate.targetColumns, values: values}
-	found := &binding{lookups: []lookupPlan{lookup}}
+	found.lookups = []lookupPlan{{table: candidate.target, columns: candidate.targetColumns, values: values}}
 	if !candidate.isOwn && !target.isInserted {
 		found.children = []lookupPlan{{table: target.table, columns: candidate.columns, values: values}}
 	}
@@ -159,6 +170,9 @@ func (a *analysis) bindLocator(target *occurrence, candidate locator, equalities
 func (a *analysis) isConfining(other *operand, candidate locator, column *Column) bool {
 	a.spendSteps(1 + (len(other.values)+len(other.columns))/8)
 	if len(other.values) > 0 && (candidate.target == nil && column.Type == OtherType || !other.hasValuesOf(column)) {
+		return false
+	}
+	if slices.ContainsFunc(other.values, value.isSequenceValue) && a.findSequenceTable(candidate) == nil {
 		return false
 	}
 	return !slices.ContainsFunc(other.columns, func(source tableColumn) bool {

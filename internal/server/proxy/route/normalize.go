@@ -61,6 +61,12 @@ func normalizeDatum(constant datum, column *Column) (string, validity) {
 		return normalizeBoolean(text)
 	case DateType:
 		return normalizeDate(text)
+	case timestampType:
+		return normalizeTimestamp(text, column)
+	case networkType:
+		return normalizeNetwork(text)
+	case hardwareAddressType:
+		return normalizeHardwareAddress(text, column)
 	case TextType, EnumType, OtherType:
 	}
 	return text, valid

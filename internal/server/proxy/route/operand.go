@@ -88,9 +88,9 @@ func (a *analysis) getOperand(node ast.Node, visible *scope) *operand {
 			return a.subqueries[expression].getOperand(0)
 		}
 	case *ast.FuncCall:
-		if a.isUnnest(expression) && len(expression.Args.Items) == 1 {
-			return a.getElements(expression.Args.Items[0], visible)
-		}
+		return a.getCallOperand(expression, visible)
+	case *ast.CoalesceExpr:
+		return a.getListOperand(getItems(expression.Args), visible)
 	case *ast.MultiAssignRef:
 		if fields := getRowFields(expression.Source); len(fields) == expression.Ncolumns {
 			return a.getOperand(fields[expression.Colno-1], visible)
@@ -179,6 +179,10 @@ func (a *analysis) applyCast(argument *operand, node *ast.TypeCast) *operand {
 			return nil
 		}
 	}
+	return a.wrapValues(argument, conversion)
+}
+
+func (a *analysis) wrapValues(argument *operand, conversion cast) *operand {
 	result := a.uniteOperands(argument)
 	for i := range result.values {
 		outermost := conversion

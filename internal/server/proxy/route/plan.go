@@ -101,6 +101,16 @@ const (
 	AcceptsNamedKey
 	// Listens means that it is a LISTEN on the channel Plan.Name.
 	Listens
+	// ReadsSystemColumn means that it reads xmin, ctid or the like of a co-located table, which only the write side has.
+	ReadsSystemColumn
+	// ReturnsStartTime means that a result column is computed from now() alone. UsesStartTime is set for any use of that,
+	// also by a default or a trigger.
+	ReturnsStartTime
+	UsesStartTime
+	// NeedsEvaluation means that Resolve may call Target.Evaluate.
+	NeedsEvaluation
+	// HasSeveralCommands marks a text that is one Statement for the router only. See planWrappedInsert.
+	HasSeveralCommands
 )
 
 // KeySetting is the setting by which a client names the shard key. A comment does so as /* KeySetting='42' */.
@@ -137,7 +147,11 @@ var (
 	ErrKeyChange = &Refusal{"the statement changes a shard key",
 		"Insert the row with the new shard key, and delete the old row in another transaction."}
 	ErrUnknownValue = &Refusal{"the type or encoding of a value that selects the shard is not supported",
-		"Send the value in the column's type, and in UTF-8."}
+		"Send the value in the column's type, and in UTF-8. A timestamp needs ISO 8601, with an offset for timestamptz."}
+	ErrSystemColumn = &Refusal{"the statement reads a system column such as xmin across shards, where it has other values",
+		"Add the shard key or a unique column to the read, or use a version column of your own."}
+	ErrStartTime = &Refusal{"the transaction returns now() from one side and uses it on another, where it differs",
+		"Select statement_timestamp() instead, or select now() after the first write."}
 )
 
 // Plan is the route of all statements of one shape. It is immutable.
@@ -151,6 +165,9 @@ type Plan struct {
 	Name string
 	// Tables has the co-located and reference tables that the statement names.
 	Tables []*Table
+	// InsertedTables has the co-located tables into which it inserts. For each of SequenceTables, currval or lastval names
+	// the row that the session has inserted last, whose shard counts like that of a key.
+	InsertedTables, SequenceTables []*Table
 	// Refusal is set for the kind Refused.
 	Refusal *Refusal
 	// Shape is the text without values and comments, and without repetitions in lists. Fingerprint is its hash.
@@ -161,7 +178,7 @@ type Plan struct {
 	rewrites                 []rewrite
 	keys, assignedKeys       []value
 	lookups, assignedParents []lookupPlan
-	insertedValues, children []lookupPlan
+	writtenValues, children  []lookupPlan
 	// arguments has those of an EXECUTE, or the literal of a SET. settingValue is a SET's value that is no literal.
 	arguments    []value
 	settingValue string
@@ -172,6 +189,9 @@ type Plan struct {
 
 // Has reports whether the plan has any of flags.
 func (p *Plan) Has(flags Flags) bool { return p.Flags&flags != 0 }
+
+// StoresStartTime reports whether the statement may write the value of now() to a row.
+func (p *Plan) StoresStartTime() bool { return p.Has(UsesStartTime) && p.Has(WritesShard|WritesSource) }
 
 // Environment is the session state that the meaning of a text depends on.
 type Environment struct {
@@ -195,6 +215,10 @@ type Parameter struct {
 // Target has the values of one execution, as the canonical text that check_key and pgroute.ComputeShard hash. It leaves
 // out NULL, and values that the server will reject or that no row can have. It can have duplicates.
 type Target struct {
+	// Evaluate is the caller's, and applies one of PostgreSQL's functions from text to text. If it is nil, Resolve leaves
+	// out the values that need it.
+	Evaluate func(function, argument string) (string, error)
+
 	Keys    []string
 	Lookups []RowLookup
 	// AssignedKeys has the known values of an AssignsKey. A row with another key makes the statement an ErrKeyChange,
@@ -202,9 +226,9 @@ type Target struct {
 	AssignedKeys []string
 	// AssignedParents has the rows whose key an AssignsKey takes, where `prepare` has added the shard key.
 	AssignedParents []RowLookup
-	// InsertedValues has the values that an INSERT gives to unique keys without the shard key. IsDirect then means that
-	// it inserts that one value for certain.
-	InsertedValues []RowLookup
+	// WrittenValues has the values that it gives to unique keys, and that no other shard may have. IsDirect then means
+	// that it inserts that one value for certain.
+	WrittenValues []RowLookup
 	// Children has the rows themselves that Lookups name by their parent. Their Columns are not a unique key.
 	Children []RowLookup
 }

@@ -60,6 +60,11 @@ func NewPlanner(maxBytes int) *Planner {
 
 // PlanText plans the text of a Query or Parse message.
 func (p *Planner) PlanText(catalog *Catalog, environment Environment, text string) *Query {
+	if strings.HasPrefix(text, wrappedInsertPrefix) {
+		if query := p.planWrappedInsert(catalog, environment, text); query != nil {
+			return query
+		}
+	}
 	query := &Query{Text: text, catalog: catalog, environment: environment}
 	query.Statements = query.firstStatement[:0]
 	for _, plan := range p.findPlans(query) {
@@ -137,7 +142,7 @@ func (p *cachePartition) store(hash uint64, entry *cacheEntry, maxBytes int) {
 func (p *Plan) getSize() int {
 	const fixedSize, entrySize = 512, 64
 	entryCount := cap(p.keys) + cap(p.assignedKeys) + cap(p.arguments) + cap(p.rewrites)
-	for _, lookup := range p.lookups {
+	for _, lookup := range slices.Concat(p.lookups, p.writtenValues) {
 		for _, values := range lookup.values {
 			entryCount += 2 + cap(values)
 		}

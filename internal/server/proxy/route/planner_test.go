@@ -30,6 +30,7 @@ func newTestTable(name, shardKey, columns string, uniqueKeys ...string) *Table {
 		column.Name, column.TypeName = words[0], words[1]
 		column.IsNotNull = !strings.Contains(definition, "null")
 		column.HasDefault = strings.Contains(definition, "default")
+		column.IsGenerated = column.HasDefault
 		table.Columns = append(table.Columns, &column)
 	}
 	for _, key := range uniqueKeys {
@@ -65,7 +66,8 @@ func newTestCatalog() *Catalog {
 			Object{Type, "public", table.Name, true})
 	}
 	for name := range strings.FieldsSeq(`count max now lower unnest nextval pg_advisory_xact_lock pg_notify set_config
-		json_agg jsonb_build_object query_to_xml json_populate_record row_number`) {
+		json_agg jsonb_build_object query_to_xml json_populate_record row_number
+		currval lastval pg_get_serial_sequence generate_series gen_random_uuid`) {
 		objects = append(objects, Object{Function, systemSchema, name, false})
 	}
 	return NewCatalog("public", tables, objects, []Code{
@@ -90,7 +92,8 @@ var flagNames = []struct {
 	{WritesReference, "writes-reference"},
 	{GeneratesKey, "generates-key"}, {AssignsKey, "assigns-key"}, {UsesSequence, "sequence"}, {Notifies, "notifies"},
 	{UsesAdvisoryLock, "advisory-lock"}, {CallsSetConfig, "set-config"}, {DeclaresCursor, "cursor"}, {IsLocal, "local"},
-	{Chains, "chains"}, {AcceptsNamedKey, "accepts-named-key"},
+	{Chains, "chains"}, {AcceptsNamedKey, "accepts-named-key"}, {ReadsSystemColumn, "system-column"},
+	{ReturnsStartTime, "returns-start-time"},
 }
 
 func describeStatement(statement Statement, parameters []Parameter) string {
@@ -100,7 +103,7 @@ func describeStatement(statement Statement, parameters []Parameter) string {
 			parts = append(parts, entry.name)
 		}
 	}
-	var target Target
+	target := Target{Evaluate: func(function, argument string) (string, error) { return function + " of " + argument, nil }}
 	if statement.Resolve(parameters, &target) != nil {
 		parts = append(parts, "unknown value")
 	}
@@ -114,6 +117,12 @@ func describeStatement(statement Statement, parameters []Parameter) string {
 		if lookup.IsDirect {
 			parts = append(parts, "direct")
 		}
+	}
+	for _, written := range target.WrittenValues {
+		parts = append(parts, fmt.Sprint("written ", written.Values))
+	}
+	for _, table := range statement.SequenceTables {
+		parts = append(parts, "last row of "+table.Name)
 	}
 	if len(target.AssignedKeys) > 0 {
 		parts = append(parts, fmt.Sprint("assigned ", target.AssignedKeys))

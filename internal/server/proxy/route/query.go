@@ -125,19 +125,22 @@ func (s Statement) GetArguments(parameters []Parameter) ([]Parameter, error) {
 	return arguments, nil
 }
 
-// Resolve fills target, whose slices it reuses, for one execution. Its only error is ErrUnknownValue.
+// Resolve fills target, whose slices it reuses, for one execution. It fails with ErrUnknownValue, or as Evaluate does.
 func (s Statement) Resolve(parameters []Parameter, target *Target) error {
-	*target = Target{Keys: target.Keys[:0], Lookups: target.Lookups[:0], AssignedKeys: target.AssignedKeys[:0]}
+	*target = Target{
+		Evaluate: target.Evaluate, Keys: target.Keys[:0], Lookups: target.Lookups[:0], AssignedKeys: target.AssignedKeys[:0],
+	}
 	if s.Kind != Keyed && s.Kind != Lookup {
 		return nil
 	}
-	reader := valueReader{statement: s, parameters: parameters}
+	reader := valueReader{statement: s, parameters: parameters, evaluate: target.Evaluate}
 	keyColumn := s.query.catalog.keyColumn
 	target.Keys = reader.appendTexts(target.Keys, s.keys, keyColumn)
 	target.Lookups = reader.appendLookups(target.Lookups, s.lookups)
+	target.WrittenValues = reader.appendLookups(nil, s.writtenValues)
 	err := reader.err
+	reader.evaluate = nil
 	target.AssignedKeys = reader.appendTexts(target.AssignedKeys, s.assignedKeys, keyColumn)
-	target.InsertedValues = reader.appendLookups(nil, s.insertedValues)
 	target.Children = reader.appendLookups(nil, s.children)
 	target.AssignedParents = reader.appendLookups(nil, s.assignedParents)
 	return err

@@ -67,6 +67,10 @@ func summarize(body lexemes) (result summary) {
 			result.hasLockingClause = true
 		case current.matches("set") && body.get(i+1).matches("local", "role", "session"):
 			result.flags |= CallsSetConfig
+		case body.mentionsStartTime(i):
+			result.flags |= UsesStartTime
+		case current.matches("xmin", "ctid"):
+			result.flags |= ReadsSystemColumn
 		case current.matches("alter", "create", "drop"):
 			result.hasDDL = true
 			result.flags |= NeedsSource | WritesSource
@@ -138,6 +142,9 @@ func (c *Catalog) evaluateSummary(body summary) reach {
 		}
 		result |= flags
 	}
+	if result&ReadsShard == 0 {
+		result &^= ReadsSystemColumn
+	}
 	return result
 }
 
@@ -199,6 +206,8 @@ func getBuiltinFlags(name string, isBuiltin bool) Flags {
 		return 0
 	case name == "nextval", name == "currval", name == "lastval", name == "setval":
 		return UsesSequence
+	case slices.Contains(startTimeFunctions, name):
+		return UsesStartTime
 	case name == "set_config":
 		return CallsSetConfig
 	case name == "pg_notify":

@@ -1,6 +1,9 @@
 package route
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // The refusals that follow from a statement's shape.
 var (
@@ -40,4 +43,11 @@ func newNeedsSourceRefusal(name string) *Refusal {
 	return &Refusal{
 		fmt.Sprintf("the statement writes or locks a co-located table and uses %s, which needs the source", name),
 		"Get that value in a statement before the first write. A small table can be made a reference table instead."}
+}
+
+func newComputedValueRefusal(table *Table, key UniqueKey) *Refusal {
+	return &Refusal{
+		fmt.Sprintf("the statement computes a value of %s (%s), which another shard may have",
+			table.Name, strings.Join(key.Columns, ", ")),
+		"Give the value as a literal or a parameter, or leave it to the column's default."}
 }

@@ -188,6 +188,7 @@ func (a *analysis) analyzeTargets(targets *ast.NodeList, level *scope) *relation
 			}
 			continue
 		}
+		a.addStartTimeTarget(target.Val)
 		name := a.getName(target.Name)
 		if name == "" {
 			name = a.getColumnName(target.Val)

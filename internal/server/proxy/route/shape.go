@@ -9,7 +9,7 @@ import (
 
 // structuralWords are those after which a literal in parentheses is part of the shape: the parser or the planner
 // needs the length of a type and the name of a sequence.
-var structuralWords = []string{"varchar", "varying", "float", "nextval", "currval", "setval"}
+var structuralWords = []string{"varchar", "varying", "float", "nextval", "currval", "setval", "pg_get_serial_sequence"}
 
 // scanShape appends to shape the text with each hole replaced by its kind, and to holes their spans. Texts of one shape
 // have the same tokens apart from their holes, and the planner never sees what is in one.

@@ -19,6 +19,9 @@ const (
 	falseValue
 	holeValue
 	parameterValue
+	// uniqueValue is from one of uniqueFunctions, and sequenceValue from currval or lastval.
+	uniqueValue
+	sequenceValue
 )
 
 // UnsupportedOID is the type of an argument whose value the planner does not know.
@@ -37,6 +40,8 @@ type value struct {
 
 type cast struct {
 	typeName string
+	// function is set if the cast stands for a call of one of textFunctions.
+	function string
 	// maxLength is the n of varchar(n), which truncates, or 0. Any other type modifier makes a value unknown.
 	maxLength int
 	inner     *cast
@@ -58,6 +63,9 @@ func (v value) isValueOf(column *Column) bool {
 	if v.kind == trueValue || v.kind == falseValue {
 		return column.Type == BooleanType && v.cast == nil
 	}
+	if v.kind == uniqueValue || v.kind == sequenceValue && column.Type != IntegerType {
+		return false
+	}
 	if v.isNumber && !isNumeric {
 		// An insert converts a number to text. In a list beside strings it would convert those to numbers first.
 		return false
@@ -70,9 +78,14 @@ func (v value) isValueOf(column *Column) bool {
 		if !isText && !isSameFamily {
 			return false
 		}
+		if current.function != "" {
+			break // Its argument has been checked as a text.
+		}
 	}
 	return true
 }
+
+func (v value) isSequenceValue() bool { return v.kind == sequenceValue }
 
 // datum is a constant as the client sent it.
 type datum struct {
@@ -107,7 +120,7 @@ func (s Statement) readDatum(v value, parameters []Parameter) (datum, error) {
 		if text, isDecoded := decodeString(text, s.query.environment.HasBackslashEscapes); isDecoded {
 			return datum{text: text}, nil
 		}
-	case unknownValue:
+	case unknownValue, uniqueValue, sequenceValue:
 	}
 	return datum{}, ErrUnknownValue
 }
@@ -116,6 +129,7 @@ func (s Statement) readDatum(v value, parameters []Parameter) (datum, error) {
 type valueReader struct {
 	statement  Statement
 	parameters []Parameter
+	evaluate   func(function, argument string) (string, error)
 	readBytes  int
 	err        error
 }
@@ -125,6 +139,9 @@ const maxReadBytes = 64 << 20
 
 func (r *valueReader) appendTexts(texts []string, values []value, column *Column) []string {
 	for _, v := range values {
+		if v.isSequenceValue() {
+			continue // See Plan.SequenceTables.
+		}
 		read, err := r.statement.readDatum(v, r.parameters)
 		if r.readBytes += len(read.text); r.readBytes > maxReadBytes {
 			r.err = ErrUnknownValue
@@ -146,10 +163,10 @@ func (r *valueReader) appendTexts(texts []string, values []value, column *Column
 }
 
 func (r *valueReader) appendText(texts []string, element datum, outermost *cast, column *Column) []string {
-	if element.isNull {
+	if element = r.applyFunction(element, outermost); element.isNull {
 		return texts
 	}
-	for current := outermost; current != nil; current = current.inner {
+	for current := outermost; current != nil && current.function == ""; current = current.inner {
 		if current.maxLength > 0 && utf8.RuneCountInString(element.text) > current.maxLength {
 			r.err = ErrUnknownValue
 		}

@@ -92,6 +92,7 @@ func flattenChain(chain *ast.BoolExpr) {
 func (a *analysis) checkColumnName(reference *ast.ColumnRef, visible *scope) {
 	a.spendSteps(visible.countSearchSteps()) // For getOperand too.
 	names := a.getNames(reference.Fields)
+	a.addSystemColumn(names, visible)
 	count := len(names)
 	if count >= 3 && names[count-3] == a.catalog.Schema && a.catalog.tables[names[count-2]] != nil {
 		a.addRewrite(reference.Fields.Items[count-2].(*ast.String).SVal)
@@ -116,6 +117,9 @@ func (a *analysis) findObject(kind ObjectKind, schema, name string) (found *Obje
 }
 
 func (a *analysis) addCall(call *ast.FuncCall) {
+	if call == a.sequenceName {
+		return
+	}
 	schema, name := splitName(a.getNames(call.Funcname))
 	found, _ := a.findObject(Function, schema, name)
 	flags := a.catalog.getReach(codeKey{name, OnCall})
@@ -127,7 +131,7 @@ func (a *analysis) addCall(call *ast.FuncCall) {
 		flags |= opaqueReach
 	case found != nil && found.Schema != systemSchema && !found.IsInGroup:
 		flags |= NeedsSource
-	case flags&UsesSequence != 0 && a.catalog.isBuiltin(name) && !a.addSequence(getItems(call.Args)):
+	case flags&UsesSequence != 0 && a.catalog.isBuiltin(name) && name != "lastval" && !a.addSequence(getItems(call.Args)):
 		flags |= NeedsSource
 	}
 	a.addHidden(name+"()", flags)
@@ -141,6 +145,11 @@ func (a *analysis) addSequence(arguments []ast.Node) bool {
 	argument := arguments[0]
 	if conversion, isCast := argument.(*ast.TypeCast); isCast {
 		argument = conversion.Arg
+	}
+	call, isCall := argument.(*ast.FuncCall)
+	if isCall && slices.Contains(a.getNames(call.Funcname), "pg_get_serial_sequence") && a.addSequence(getItems(call.Args)) {
+		a.sequenceName = call // Its first argument names the table.
+		return true
 	}
 	index := findStringMarker(argument)
 	if index < 0 || a.lexemes[index].isHole {

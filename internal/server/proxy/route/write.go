@@ -26,6 +26,7 @@ func (a *analysis) analyzeAssignments(assignments []ast.Node, target *relation, 
 		return
 	}
 	table := target.occurrence.table
+	a.addAssignedValues(table, assignments, level)
 	keyNames := table.KeySourceColumns
 	if len(keyNames) == 0 {
 		keyNames = []string{table.ShardKey}
@@ -76,18 +77,14 @@ func (a *analysis) analyzeInsert(statement *ast.InsertStmt, outer *scope) *relat
 		inserted = a.mapInsertedColumns(target.occurrence.table, getItems(statement.Cols), rows, statement.Override)
 		a.addInsertion(target.occurrence, inserted)
 		isCertain := !slices.ContainsFunc(a.lexemes, func(l lexeme) bool { return l.matches("select", "conflict") })
-		for _, lookup := range a.listConflictLookups(target.occurrence.table, nil, inserted) {
-			lookup.isDirect = isCertain
-			a.plan.insertedValues = append(a.plan.insertedValues, lookup)
-		}
+		a.addWrittenValues(target.occurrence.table, inserted, isCertain)
 	}
 	if conflict := statement.OnConflictClause; conflict != nil {
 		if target.occurrence == nil && conflict.Action == ast.ONCONFLICT_UPDATE {
 			a.openTable(statement.Relation, OnUpdate)
 		}
 		if target.occurrence != nil {
-			lookups := a.listConflictLookups(target.occurrence.table, conflict.Infer, inserted)
-			a.plan.lookups = append(a.plan.lookups, lookups...)
+			a.addConflictLookups(target.occurrence.table, conflict.Infer, inserted)
 		}
 		excluded := &relation{name: "excluded", isOpen: true}
 		conflictLevel := a.mergeScopes(outer, level, &scope{named: []*relation{excluded}})
@@ -124,7 +121,7 @@ func (a *analysis) mapInsertedColumns(
 // on any shard, so nullable columns are left out, unless the shard key is derived from them.
 func (a *analysis) addInsertion(rows *occurrence, inserted map[*Column]*operand) {
 	table := rows.table
-	rows.isInserted = true
+	rows.isInserted, a.plan.InsertedTables = true, append(a.plan.InsertedTables, table)
 	filter := &condition{}
 	rows.conditions = []*condition{filter}
 	for _, column := range table.Columns {
@@ -136,6 +133,9 @@ func (a *analysis) addInsertion(rows *occurrence, inserted map[*Column]*operand)
 			values.hasDefault = false // The default is NULL.
 		}
 		isKey, hasDefault := column.Name == table.ShardKey, values != nil && values.hasDefault
+		if hasDefault && column.UsesStartTime {
+			a.plan.Flags |= UsesStartTime
+		}
 		switch {
 		case len(table.KeySourceColumns) > 0:
 			if !slices.Contains(table.KeySourceColumns, column.Name) {
@@ -154,45 +154,6 @@ func (a *analysis) addInsertion(rows *occurrence, inserted map[*Column]*operand)
 func (t *Table) isUnique(column *Column) bool {
 	return slices.ContainsFunc(t.UniqueKeys, func(key UniqueKey) bool {
 		return len(key.Columns) == 1 && key.Columns[0] == column.Name
-	})
-}
-
-// listConflictLookups looks for the conflicting rows that could be in another shard than the new ones. A value that is
-// not a constant is left to the relaxed constraint.
-func (a *analysis) listConflictLookups(
-	table *Table, arbiter *ast.InferClause, inserted map[*Column]*operand,
-) (lookups []lookupPlan) {
-	for _, key := range table.UniqueKeys {
-		if !a.isArbiter(key, arbiter) || slices.ContainsFunc(table.locators, func(other locator) bool {
-			return !other.isOwn && !slices.ContainsFunc(other.columns, func(column *Column) bool {
-				return !slices.Contains(key.Columns, column.Name)
-			})
-		}) {
-			continue
-		}
-		lookup := lookupPlan{table: table, columns: table.getColumns(key.Columns)}
-		for _, column := range lookup.columns {
-			if given := inserted[column]; given != nil && len(given.values) > 0 && given.hasValuesOf(column) {
-				lookup.values = append(lookup.values, given.values)
-			}
-		}
-		if len(lookup.values) == len(key.Columns) {
-			lookups = append(lookups, lookup)
-		}
-	}
-	return lookups
-}
-
-func (a *analysis) isArbiter(key UniqueKey, arbiter *ast.InferClause) bool {
-	if arbiter == nil {
-		return true
-	}
-	if arbiter.Conname != "" {
-		return a.getName(arbiter.Conname) == key.Name
-	}
-	elements := getItems(arbiter.IndexElems)
-	return len(elements) == len(key.Columns) && !slices.ContainsFunc(elements, func(element ast.Node) bool {
-		return !slices.Contains(key.Columns, a.getName(element.(*ast.IndexElem).Name))
 	})
 }
 
@@ -249,6 +210,8 @@ func (a *analysis) analyzeMergeAction(action *ast.MergeWhenClause, target *relat
 	if target.occurrence != nil {
 		inserted := &occurrence{table: target.occurrence.table}
 		a.occurrences = append(a.occurrences, inserted)
-		a.addInsertion(inserted, a.mapInsertedColumns(inserted.table, columns, rows, action.Override))
+		values := a.mapInsertedColumns(inserted.table, columns, rows, action.Override)
+		a.addInsertion(inserted, values)
+		a.addWrittenValues(inserted.table, values, false)
 	}
 }

@@ -167,7 +167,7 @@ func (f *fixture) listShards(statement route.Statement) []int {
 	var target route.Target
 	check(statement.Resolve(nil, &target))
 	for _, lookup := range target.Lookups {
-		target.Keys = append(target.Keys, must(f.source.FindKeys(lookup))...)
+		target.Keys = append(target.Keys, must(f.source.SampleKeys(lookup))...)
 	}
 	shards := []int{0, 1}
 	for _, key := range target.Keys {
@@ -216,7 +216,7 @@ func TestKeysHaveTheServersText(t *testing.T) {
 	t.Parallel()
 	const uuid = "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11"
 	f := newFixture(t, route.Group{Schema: "public", ShardKeys: map[string]string{"keyed": "key"}},
-		"CREATE TYPE region AS ENUM ('North ', 'south'); CREATE DOMAIN account AS int; CREATE TABLE keyed ()")
+		"SET TIME ZONE UTC; CREATE TYPE region AS ENUM ('North ', 'south'); CREATE DOMAIN account AS int; CREATE TABLE keyed ()")
 	for columnType, test := range map[string]struct{ texts, parameterTypes []string }{
 		"bigint": {
 			[]string{"007", " -32768 ", "+0", "0x1F", "0o17", "1_000"}, []string{"int2", "int4", "numeric", "float8"},
@@ -229,12 +229,20 @@ func TestKeysHaveTheServersText(t *testing.T) {
 		"region":        {[]string{"North "}, nil},
 		"boolean":       {[]string{"T", " no", "on", "0"}, nil},
 		"date":          {[]string{"2026-02-03", "2026-02-03 +01", "2026-02-03T23:30:00.000-05:00"}, nil},
+		"timestamp(3)":  {[]string{"2026-02-03", "2026-02-03 04:05", "2026-02-03T23:30:10.120-05:00", "infinity"}, nil},
+		"timestamptz":   {[]string{"2026-02-03 04:05:00.000001Z", "2026-02-03T23:30:10-0530", "0900-01-01 00:00+01"}, nil},
+		"cidr":          {[]string{"10.1.0.0/16", "10.2.3.4", "::1", "2001:DB8:0:0:1:0:0:0/80", "::ffff:1.2.3.0/120"}, nil},
+		"macaddr":       {[]string{"08002B010203", "08-00-2b-01-02-03", "0800.2b01.0203"}, nil},
+		"macaddr8":      {[]string{"08002B010203", "08:00:2b:01:02:03:04:05"}, nil},
 	} {
 		f.changeSchema("DROP TABLE keyed; CREATE TABLE keyed (key " + columnType + ")")
 		for _, text := range test.texts {
 			literal := "'" + strings.ReplaceAll(text, "'", "''") + "'"
 			key := literal + "::" + columnType
 			expected := string(f.selectParameter(key+"::text", false).Value)
+			if strings.HasPrefix(columnType, "timestamp") && text != "infinity" {
+				expected = strings.Replace(strings.TrimSuffix(expected, "+00"), " ", "T", 1) + "Z"
+			}
 			f.expectKey("= "+literal, route.Parameter{}, expected)
 			f.expectKey("= $1", route.Parameter{Value: []byte(text)}, expected)
 			for _, parameterType := range append(test.parameterTypes, columnType) {

@@ -2,9 +2,7 @@ package source
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -14,40 +12,51 @@ import (
 
 const maxSampledValueCount = 100
 
-// FindKeys implements that field of traffic.Options. It uses tablesplit's role, so no client may see its result.
-func (s *Source) FindKeys(lookup route.RowLookup) (keys []string, err error) {
-	// The operator of another type's index may be outside the search path.
-	if slices.ContainsFunc(lookup.Columns, func(column *route.Column) bool { return column.Type == route.OtherType }) {
+// SampleKeys implements traffic.Options.FindKeys.
+func (s *Source) SampleKeys(lookup route.RowLookup) (keys []string, err error) {
+	if lookup.DependsOnSession() {
 		return nil, nil
 	}
-	var conditions []string
-	var arguments [][]byte
-	for i, column := range lookup.Columns {
-		var placeholders []string
-		for _, value := range lookup.Values[i][:min(len(lookup.Values[i]), maxSampledValueCount)] {
-			arguments = append(arguments, []byte(value))
-			placeholders = append(placeholders, fmt.Sprint("$", len(arguments)))
-		}
-		list := strings.Join(placeholders, ", ")
-		conditions = append(conditions, pgx.Identifier{column.Name}.Sanitize()+" IN ("+list+")")
+	lookup.Values = slices.Clone(lookup.Values)
+	for i, values := range lookup.Values {
+		lookup.Values[i] = values[:min(len(values), maxSampledValueCount)]
 	}
-	catalog := s.Catalog.GetRouting()
-	query := fmt.Sprintf("SELECT DISTINCT %s FROM %s WHERE %s", pgx.Identifier{lookup.Table.ShardKey}.Sanitize(),
-		pgx.Identifier{catalog.Schema, lookup.Table.Name}.Sanitize(), strings.Join(conditions, " AND "))
-	_, err = s.runOnce(func(ctx context.Context, connection *pgx.Conn) error {
+	texts, err := s.queryKeys(&lookup, "100ms")
+	for _, text := range texts {
+		if key, isValid := s.Catalog.GetRouting().NormalizeKey(text); isValid {
+			keys = append(keys, key)
+		}
+	}
+	return keys, err
+}
+
+// FindKeys returns the shard keys of a lookup's rows in the total table. It uses tablesplit's role, so a client may learn
+// no more of its result than a unique violation tells.
+func (s *Source) FindKeys(lookup *route.RowLookup) (texts []string, err error) {
+	return s.queryKeys(lookup, "0")
+}
+
+func (s *Source) queryKeys(lookup *route.RowLookup, statementTimeout string) (texts []string, err error) {
+	query, arguments := lookup.BuildQuery(s.options.Group.Schema)
+	var encoded [][]byte
+	for _, argument := range arguments {
+		encoded = append(encoded, append([]byte{}, argument...))
+	}
+	err = s.runQueries(func(ctx context.Context, connection *pgx.Conn) error {
 		batch := &pgconn.Batch{}
-		batch.ExecParams("SELECT set_config('statement_timeout', '100ms', true)", nil, nil, nil, nil)
-		batch.ExecParams(query, arguments, nil, nil, nil)
+		batch.ExecParams("SELECT set_config('statement_timeout', $1, true), set_config('DateStyle', 'ISO', true)",
+			[][]byte{[]byte(statementTimeout)}, nil, nil, nil)
+		batch.ExecParams(query, encoded, nil, nil, nil)
 		results, err := connection.PgConn().ExecBatch(ctx, batch).ReadAll()
 		if err != nil {
 			return err
 		}
 		for _, row := range results[1].Rows {
-			if key, isValid := catalog.NormalizeKey(string(row[0])); isValid && row[0] != nil {
-				keys = append(keys, key)
+			if row[0] != nil { // `prepare` may not have filled the column yet.
+				texts = append(texts, string(row[0]))
 			}
 		}
 		return nil
 	})
-	return keys, err
+	return texts, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -15,11 +16,13 @@ import (
 
 const reconnectDelay = 200 * time.Millisecond
 
-// Listener receives the notifications of one database. It has a connection only while it has channels, and misses what
-// is sent while it reconnects.
+// Listener receives the notifications of one database. It has a connection only while it has channels.
 type Listener struct {
 	source  *Source
 	deliver func(*pgconn.Notification)
+	// reportGap is called when the Listener listens again after it may have missed notifications.
+	reportGap func()
+	hasGap    atomic.Bool
 
 	mutex sync.Mutex
 	// confirmed has those of channels on which the connection listens.
@@ -31,9 +34,9 @@ type Listener struct {
 	changed chan struct{}
 }
 
-// NewListener returns a Listener that calls deliver from one goroutine.
-func (s *Source) NewListener(deliver func(*pgconn.Notification)) *Listener {
-	return &Listener{source: s, deliver: deliver, interrupt: func() {}, changed: make(chan struct{})}
+// NewListener returns a Listener that calls deliver and reportGap from one goroutine.
+func (s *Source) NewListener(deliver func(*pgconn.Notification), reportGap func()) *Listener {
+	return &Listener{source: s, deliver: deliver, reportGap: reportGap, interrupt: func() {}, changed: make(chan struct{})}
 }
 
 // SetChannels replaces the channels without waiting.
@@ -56,7 +59,7 @@ func (l *Listener) SetChannels(channels []string) {
 
 // AwaitChannel returns once the Listener listens on channel, or ctx has ended.
 func (l *Listener) AwaitChannel(ctx context.Context, channel string) {
-	for ctx.Err() == nil {
+	for {
 		l.mutex.Lock()
 		isConfirmed, changed := slices.Contains(l.confirmed, channel), l.changed
 		l.mutex.Unlock()
@@ -66,6 +69,8 @@ func (l *Listener) AwaitChannel(ctx context.Context, channel string) {
 		select {
 		case <-changed:
 		case <-ctx.Done():
+			l.hasGap.Store(true)
+			return
 		}
 	}
 }
@@ -83,6 +88,7 @@ func (l *Listener) run() {
 			return
 		}
 		l.confirm(nil)
+		l.hasGap.Store(true)
 		wait.Sleep(l.source.lifetime, reconnectDelay)
 	}
 }
@@ -95,6 +101,7 @@ func (l *Listener) takeChannels() ([]string, context.Context) {
 	ctx, cancel := context.WithCancel(l.source.lifetime)
 	l.interrupt, l.isRunning = cancel, len(l.channels) > 0 && ctx.Err() == nil
 	if !l.isRunning {
+		l.hasGap.Store(false)
 		return nil, ctx
 	}
 	return l.channels, ctx
@@ -124,7 +131,9 @@ func (l *Listener) serveConnection() (isDone bool) {
 		if _, err := connection.Exec(lifetime, command).ReadAll(); err != nil {
 			return false
 		}
-		l.confirm(channels)
+		if l.confirm(channels); l.hasGap.Swap(false) {
+			l.reportGap()
+		}
 		for current.Err() == nil {
 			if connection.WaitForNotification(current) != nil && current.Err() == nil {
 				return false

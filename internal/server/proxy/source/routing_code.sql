@@ -28,6 +28,7 @@ UNION ALL SELECT name, event, concat_ws('; ',
         LEFT JOIN functions ON reference[1] <> 'relid' AND functions.oid = reference[2]::oid AND proname <> 'nextval'
         LEFT JOIN pg_class ON reference[1] = 'relid' AND pg_class.oid = reference[2]::oid),
     CASE WHEN tree ~ ':commandType [2-5]' THEN 'UPDATE "an unknown table"' END,
+    CASE WHEN tree ~ ':varattno -[1-5] ' THEN 'xmin' END, CASE WHEN tree ~ 'SQLVALUEFUNCTION :op [1-8] ' THEN 'now()' END,
     CASE WHEN tree ~ ':rowMarks [(]' THEN 'FOR UPDATE' END), is_read_only
   FROM trees
 UNION ALL SELECT relname, event, quote_ident(proname) || '()', false

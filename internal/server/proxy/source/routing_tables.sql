@@ -7,6 +7,12 @@ columns(relation, number, type, modifier) AS (
   WHERE attrelid IN (SELECT oid FROM tables) AND attnum > 0 AND NOT attisdropped
   UNION ALL SELECT relation, number, typbasetype, greatest(modifier, typtypmod)
   FROM columns JOIN pg_type ON oid = type WHERE typtype = 'd'),
+defaults AS (
+  SELECT adrelid, adnum, adbin::text AS tree, ARRAY(
+    SELECT proname FROM regexp_matches(adbin::text, ':funcid ([0-9]+)', 'g') reference
+      JOIN pg_proc ON oid = reference[1]::oid) AS functions
+  FROM pg_attrdef WHERE adrelid IN (SELECT oid FROM tables) AND NOT EXISTS (
+    SELECT FROM pg_attribute WHERE (attrelid, attnum) = (adrelid, adnum) AND attgenerated <> '')),
 foreign_keys AS (
   SELECT conrelid, conname, convalidated, relname AS parent,
     array_agg(child.attname ORDER BY position) AS columns, array_agg(parent.attname ORDER BY position) AS parent_columns
@@ -22,7 +28,12 @@ SELECT json_agg(json_build_object(
       'Name', attname, 'TypeOID', type::int8, 'TypeName', typname, 'DomainOID', nullif(atttypid, type)::int8,
       'IsNotNull', attnotnull, 'HasDefault', atthasdef OR attidentity <> '' OR EXISTS (
         SELECT FROM pg_type declared WHERE declared.oid = atttypid AND declared.typdefaultbin IS NOT NULL),
-      'Scale', CASE WHEN type = 'numeric'::regtype AND modifier >= 4 THEN (modifier - 4) & 2047 END,
+      'IsGenerated', attidentity <> ''
+        OR functions && '{nextval,gen_random_uuid,uuidv4,uuidv7,uuid_generate_v1,uuid_generate_v1mc,uuid_generate_v4}',
+      -- The operators 1 to 8 of a SQLValueFunction are CURRENT_TIME to LOCALTIMESTAMP(n).
+      'UsesStartTime', functions && '{now,transaction_timestamp}' OR tree ~ 'SQLVALUEFUNCTION :op [1-8] ',
+      'Scale', CASE WHEN type = 'numeric'::regtype AND modifier >= 4 THEN (modifier - 4) & 2047
+        WHEN type IN ('timestamp'::regtype, 'timestamptz'::regtype) THEN coalesce(nullif(modifier, -1), 6) END,
       'Type', CASE
         WHEN NOT collisdeterministic THEN 0
         WHEN type IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype) THEN 1
@@ -35,7 +46,12 @@ SELECT json_agg(json_build_object(
         WHEN type = 'date'::regtype THEN 8 END) ORDER BY number)
     FROM columns JOIN pg_attribute ON (attrelid, attnum) = (relation, number)
       JOIN pg_type ON pg_type.oid = type AND typtype <> 'd' LEFT JOIN pg_collation ON pg_collation.oid = attcollation
+      LEFT JOIN defaults ON (adrelid, adnum) = (relation, number)
     WHERE relation = tables.oid),
+  'UsesStartTime', EXISTS (
+    SELECT FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid WHERE tgrelid = tables.oid
+      AND prosrc ~* '\m((now|transaction_timestamp)\s*\(|current_time|localtime)'
+      AND pronamespace::regnamespace::text !~ '^"?tablesplit_'),
   'UniqueKeys', (
     SELECT json_agg(json_build_object('Name', relname, 'Columns', (
       SELECT json_agg(attname ORDER BY position) FROM unnest(indkey::int2[]) WITH ORDINALITY numbers(number, position)

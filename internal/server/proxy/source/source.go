@@ -169,3 +169,11 @@ func (s *Source) ReadRole(name string) (role Role, err error) {
 	role.Version += role.Verifier
 	return role, err
 }
+
+// LockWait is an edge of the server's graph of lock waits, between two process IDs.
+type LockWait struct{ WaiterID, BlockerID uint32 }
+
+// ListLockWaits needs no privilege.
+func (s *Source) ListLockWaits() ([]LockWait, error) {
+	return queryRows[LockWait](s, "SELECT pid, unnest(pg_blocking_pids(pid)) FROM pg_locks WHERE NOT granted")
+}

@@ -53,6 +53,10 @@ type transaction struct {
 	keys    []string
 	lookups []route.RowLookup
 
+	// startTimeSide has first returned or stored now(). lastSide has run the last statement.
+	startTimeSide, lastSide side
+	hasReturnedStartTime    bool
+
 	readsShard, readsAcrossShards bool
 	// refusal is the first that the statements cause together. hasRefusedStatement means that one is refused by itself.
 	refusal             *route.Refusal
@@ -108,15 +112,18 @@ func (t *Tracker) recordSetting(statement route.Statement) {
 func (t *Tracker) recordUse(statement route.Statement, parameters []route.Parameter) {
 	current := &t.transaction
 	current.lastTime = time.Now().UnixNano()
-	if statement.Kind != route.Tableless && statement.Kind != route.Cursor {
+	if statement.Kind != route.Tableless && statement.Kind != route.Cursor || statement.Has(route.ReturnsStartTime) {
 		current.addPlan(statement.Plan)
 	}
 	kind, refusal := t.classify(statement, parameters)
+	if kind == route.CrossShardRead && statement.Has(route.ReadsSystemColumn) {
+		refusal = route.ErrSystemColumn
+	}
 	result := verdict{route: kind.String()}
 	if refusal != nil {
 		result, current.hasRefusedStatement = newRefusedVerdict(refusal), true
 	} else {
-		current.refusal = cmp.Or(current.refusal, t.bind(kind, statement.Plan))
+		current.refusal = cmp.Or(current.refusal, t.bind(kind, statement.Plan), t.useStartTime(kind, statement.Plan))
 	}
 	t.recorder.statements.record(statement.Fingerprint, result, []*route.Plan{statement.Plan}, current.lastTime)
 	if cap(t.target.Keys) > maxRetainedCount || len(t.target.Lookups) > 0 || len(t.target.AssignedKeys) > 1 {
@@ -246,6 +253,28 @@ func (t *Tracker) bind(kind route.Kind, plan *route.Plan) *route.Refusal {
 		} else if current.lookups == nil {
 			current.lookups = copyLookups(t.target.Lookups)
 		}
+	}
+	return nil
+}
+
+// useStartTime returns the refusal of a statement for its now(). It takes all shards for one side.
+func (t *Tracker) useStartTime(kind route.Kind, plan *route.Plan) *route.Refusal {
+	current := &t.transaction
+	switch {
+	case kind == route.Keyed || kind == route.Lookup:
+		current.lastSide = shardSide
+	case kind == route.Tableless || kind == route.Source && !plan.Has(route.NeedsSource) && current.bound == shardSide:
+		current.lastSide = cmp.Or(current.startTimeSide, current.bound, current.lastSide, sourceSide)
+	default:
+		current.lastSide = sourceSide
+	}
+	if !plan.Has(route.ReturnsStartTime) && !plan.StoresStartTime() {
+		return nil
+	}
+	current.hasReturnedStartTime = current.hasReturnedStartTime || plan.Has(route.ReturnsStartTime)
+	current.startTimeSide = cmp.Or(current.startTimeSide, current.lastSide)
+	if current.hasReturnedStartTime && current.startTimeSide != current.lastSide {
+		return route.ErrStartTime
 	}
 	return nil
 }

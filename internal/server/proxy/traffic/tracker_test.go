@@ -96,6 +96,12 @@ func TestRefusalsFollowFromValuesAndTransactions(t *testing.T) {
 		"WRITE id = $A1; TABLE shipments":                            route.ErrReadAfterWrite,
 		"WRITE id = $A1; READ_BY account_id IN ($A, $C)":             route.ErrReadAfterWrite,
 
+		"SELECT xmin FROM shipments WHERE id = $A1":                                    nil,
+		"SELECT xmin FROM shipments":                                                   route.ErrSystemColumn,
+		"WRITE id = $A1 RETURNING LOCALTIME; SELECT LOCALTIME":                         nil,
+		"SELECT FROM users WHERE seen < LOCALTIME; WRITE id = $A1 RETURNING LOCALTIME": nil,
+		"SELECT LOCALTIME; WRITE id = $A1 RETURNING LOCALTIME":                         route.ErrStartTime,
+
 		"BEGIN ISOLATION LEVEL REPEATABLE READ; READ_BY id = $A1; TABLE users": route.ErrSnapshotOnOtherSide,
 	} {
 		f := newFixture()
