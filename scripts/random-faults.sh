@@ -37,7 +37,7 @@ for seed in $(seq "$first" "$last"); do printf "%s $seed\n" "$@"; done |
 	case $name in
 	random-power-loss) binary=tablesplit-mutation ;;
 	random-upgrade) set -- --old-binary "$binaries/tablesplit-old" ;;
-	random-sql | random-proxy) set -- --store postgresql ;;
+	random-sql | random-proxy | random-group) set -- --store postgresql ;;
 	esac
 	if "$binaries/$binary" bench --workload "workloads/faults/$name.yaml" --seed "$seed" --ignore-time-bounds "$@" \
 		--report "$reports/$name-$seed.json" >"$reports/$name-$seed.log" 2>&1; then

@@ -60,8 +60,8 @@ func must[T any](value T, err error) T {
 // store is the source, a shard or the combined copy. Its pool's search_path has the group's tables.
 type store struct {
 	*pgxpool.Pool
-	t            *testing.T
-	name, schema string
+	t    *testing.T
+	name string
 }
 
 // execute runs statements in one transaction.
@@ -94,13 +94,12 @@ type cluster struct {
 	nodes            *localcluster.Cluster
 	source, combined store
 	shards           []store
-	router           *pgroute.Router
 }
 
 // startCluster returns a cluster with the tables of freight.sql and a combined copy, whose split has not started.
-func startCluster(t *testing.T, hasShardDatabases bool) *cluster {
+func startCluster(t *testing.T) *cluster {
 	options := localcluster.Options{
-		StartsPostgreSQL: true, HasShardDatabases: hasShardDatabases, Executable: executable, IsTemporary: true,
+		StartsPostgreSQL: true, Executable: executable, IsTemporary: true,
 		NodeCounts: map[config.Role]int{config.RoleShard: 1},
 	}
 	options.Directory, options.Shards, options.SearchPartitions = t.TempDir(), shardCount, 1
@@ -121,12 +120,9 @@ func startCluster(t *testing.T, hasShardDatabases bool) *cluster {
 	c.require(c.nodes.Start(t.Context()))
 
 	c.source, c.combined = c.openStore("total", settings.PostgreSQL.Source), c.openStore("copy/bi", combined)
-	var routed []pgroute.Table
 	for shard, database := range settings.PostgreSQL.Shards {
 		c.shards = append(c.shards, c.openStore(fmt.Sprint("shard/", shard), database))
-		routed = append(routed, pgroute.Table{Database: c.shards[shard].Pool, Schema: database.Schema})
 	}
-	c.router = pgroute.New("shipments", pgroute.Table{Database: c.source.Pool}, routed)
 	c.shards[0].execute("CREATE DATABASE combined")
 	c.source.execute(freightScript)
 	return c
@@ -163,7 +159,7 @@ func (c *cluster) openStore(name string, database config.Database) store {
 	}
 	pool := must(pgxpool.NewWithConfig(context.Background(), settings))
 	c.Cleanup(pool.Close)
-	return store{Pool: pool, t: c.T, name: name, schema: database.Schema}
+	return store{Pool: pool, t: c.T, name: name}
 }
 
 func (c *cluster) listStores() []store { return append([]store{c.source, c.combined}, c.shards...) }

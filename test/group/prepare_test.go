@@ -5,9 +5,9 @@ import (
 	"testing"
 )
 
-func TestPrepareGivesChildrenTheirShardKeyBeforeTheStart(t *testing.T) {
+func TestGroupGetsFromPrepareToFinish(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, false)
+	c := startCluster(t)
 	c.source.execute("ALTER TABLE labels DROP account_id; CREATE TABLE notes (label text PRIMARY KEY REFERENCES labels)")
 	const proposal = "--colocate labels --reference carriers --colocate notes"
 	if output, _ := c.runCommand(1, "check"); !strings.Contains(output, "run `tablesplit prepare`") || !strings.Contains(output, proposal) {
@@ -24,4 +24,16 @@ func TestPrepareGivesChildrenTheirShardKeyBeforeTheStart(t *testing.T) {
 	c.runCommands("start", "wait --until ready", "cutover --relax-constraints")
 	c.shards[0].execute("INSERT INTO labels SELECT 'new', min(id) FROM items")
 	c.requireEqualStores()
+
+	// After `finish`, the streams still carry every table.
+	c.runCommands("finish --yes")
+	c.source.execute("INSERT INTO carriers VALUES ('late', 'Late')")
+	c.shards[1].execute("DELETE FROM shipments WHERE shipment_id = (SELECT min(shipment_id) FROM shipments)")
+	c.requireEqualStores()
+	expectedCount := len(listRows("shipments", c.source))
+	for _, origin := range []string{"total", "shards", "search"} {
+		if rows, _ := c.runCommand(0, "export --from "+origin); strings.Count(rows, "\n") != expectedCount {
+			t.Errorf("the export from %s has %d rows, expected %d shipments", origin, strings.Count(rows, "\n"), expectedCount)
+		}
+	}
 }

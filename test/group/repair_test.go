@@ -15,7 +15,7 @@ import (
 
 func TestEveryTableIsVerifiedAndRepaired(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, false)
+	c := startCluster(t)
 	c.runCommands("start", "wait --until ready")
 	// Each step leaves the stores equal, so they share the cluster.
 	for _, step := range []struct {

@@ -87,7 +87,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	}
 	r := &run{Options: options, testbed: &testbed{}, report: &Report{Violations: []string{}, AreTimeBoundsJudged: !options.IgnoresTimeBounds}}
 	defer func() {
-		if logDirectory := r.close(ctx.Err() == nil && (err != nil || !report.IsValid)); logDirectory != "" && err != nil {
+		if logDirectory := r.close(ctx.Err() == nil && (report == nil || !report.IsValid)); logDirectory != "" && err != nil {
 			err = fmt.Errorf("%w (node logs are in %s)", err, logDirectory)
 		} else if report != nil {
 			report.LogDirectory = logDirectory
@@ -190,6 +190,9 @@ func (r *run) preload(ctx context.Context) error {
 	if err := r.preloadPartitions(ctx); err != nil {
 		return err
 	}
+	if err := r.generator.CreateGroup(ctx); err != nil {
+		return err
+	}
 	r.report.PreloadSeconds = time.Since(started).Seconds()
 	r.Logf("preloaded %d rows in %.1fs", r.Spec.Rows, r.report.PreloadSeconds)
 	return nil
@@ -221,6 +224,9 @@ func (r *run) runLoad(ctx context.Context) bool {
 		}
 		err = r.recordStep(ctx, step)
 		endStep()
+		if err == nil && step.Name == workload.StepRollback && r.Spec.HasGroup() {
+			err = r.checkGroupAfterRollback(ctx)
+		}
 	}
 	if err != nil && ctx.Err() == nil {
 		r.report.addViolation("%v", err)

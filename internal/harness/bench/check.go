@@ -54,6 +54,11 @@ func (r *run) checkResults(ctx context.Context, isComplete bool) {
 		err = errors.Join(err, comparisonErr)
 		r.Logf("read the replicas after %.1fs", time.Since(started).Seconds())
 	}
+	if isSettled && r.isStarted && r.Spec.HasGroup() {
+		var groupErr error
+		r.report.CheckedSinkSnapshotCount, groupErr = r.generator.CheckFinalGroup(ctx)
+		err = errors.Join(err, groupErr)
+	}
 	if err := r.mergeAnomalies(ctx); err != nil {
 		r.report.addViolation("%v", err)
 	}

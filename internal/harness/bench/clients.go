@@ -85,6 +85,9 @@ func (c *clients) listSQLTables(
 	if spec.SQLClients.Pooler && len(databases.LocalServers) == 0 {
 		return nil, errors.New("sql_clients.pooler needs local servers: run your own poolers, and set pooler_port")
 	}
+	if spec.HasGroup() {
+		return listGroupTables(cluster, spec)
+	}
 	if spec.SQLClients.Proxy {
 		return listProxyTables(cluster, spec)
 	}

@@ -50,6 +50,8 @@ type Report struct {
 	CheckedSearchCount int                         `json:"checked_search_count"`
 	AnomalyCounts      map[history.AnomalyKind]int `json:"anomaly_counts,omitempty"`
 	ErrorCounts        map[string]int              `json:"client_error_counts,omitempty"`
+	// CheckedSinkSnapshotCount is how often a complete sink of a table group was checked during the load.
+	CheckedSinkSnapshotCount int64 `json:"checked_sink_snapshot_count,omitempty"`
 
 	RejoinCount       int              `json:"rejoin_count"`
 	MaxSourceLogBytes int64            `json:"max_source_log_bytes"`

@@ -79,6 +79,11 @@ func (t *testbed) createCluster(ctx context.Context, options Options) (err error
 		return err
 	}
 	t.config = t.local.Config
+	if spec.HasGroup() && t.config.PostgreSQL != nil {
+		if err := configureGroup(t.config); err != nil {
+			return err
+		}
+	}
 	proxyConnectionCount, err := divideDescriptors(spec.Clients, t.config.Nodes, local.IsProxied)
 	if err != nil {
 		return err

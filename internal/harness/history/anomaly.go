@@ -28,6 +28,14 @@ const (
 	Undecided       AnomalyKind = "undecided"        // the history was too ambiguous to check
 )
 
+// The kinds of anomaly in a table group.
+const (
+	LostChild          AnomalyKind = "lost_child"          // a row lacks a child that was committed with it
+	Orphan             AnomalyKind = "orphan"              // a store lacks the row that a foreign key refers to
+	PartialTransaction AnomalyKind = "partial_transaction" // a store showed only some rows of a transaction
+	InvalidForeignKey  AnomalyKind = "invalid_foreign_key" // the source or a write side does not enforce a foreign key
+)
+
 const maxExamplesPerKind = 5
 
 // Anomalies counts anomalies and keeps the first few of each kind. The zero

@@ -76,6 +76,7 @@ type Endpoints struct {
 	// IsPostgreSQL is set if the total table and the shards are in PostgreSQL.
 	IsPostgreSQL bool
 	// SQLTables has the source and then the shards or the proxies' table, for a Spec with SQLClients.
+	// With a group, the shards and the combined copies follow the proxies' table.
 	SQLTables []SQLTable
 }
 
@@ -113,7 +114,7 @@ func NewGenerator(ctx context.Context, spec *Spec, partition Partition, endpoint
 		}
 	}
 	if err == nil && spec.SQLClients != nil {
-		g.sql, err = connectSQLDriver(ctx, spec, len(g.clients), endpoints.SQLTables)
+		g.sql, err = connectSQLDriver(ctx, spec, len(g.clients), endpoints.SQLTables, g.Anomalies)
 	}
 	if err != nil {
 		g.Close()
@@ -201,6 +202,9 @@ func (g *Generator) Start(ctx context.Context) {
 	g.startSchedule(ctx, g.spec.ReadsPerSecond, Burst{}, readStream, history.Read, g.issueRead)
 	g.startSchedule(ctx, max(g.spec.ReadsPerSecond/2, minSinkReadsPerSecond), Burst{}, sinkReadStream, history.Probe, g.issueSinkRead)
 	g.startSchedule(ctx, g.spec.SearchesPerSecond, Burst{}, searchStream, history.Search, g.issueSearch)
+	if g.spec.HasGroup() && g.partition.Index == 0 {
+		g.startGroupLoad(ctx)
+	}
 }
 
 // SetSinksOpen starts or stops the searches, sink reads and lag probes, which need a started split.

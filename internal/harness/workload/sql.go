@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -27,13 +28,18 @@ type sqlDriver struct {
 	routers []*sqlRouter
 	// proxy, unless nil, gets the load. The source's own side then serves only the preload.
 	proxy *sqlSide
+	// group and checker are nil unless the Spec has a group.
+	group   *groupWriter
+	checker *groupChecker
 	// writeCount is the number of statements that have changed a row.
 	writeCount atomic.Uint64
 	// keyLocks stand in for the row's lock if the reply follows the commit, as that of a batch does.
 	keyLocks [1 << 18]sync.Mutex
 }
 
-func connectSQLDriver(ctx context.Context, spec *Spec, clientCount int, tables []SQLTable) (*sqlDriver, error) {
+func connectSQLDriver(
+	ctx context.Context, spec *Spec, clientCount int, tables []SQLTable, anomalies *history.Anomalies,
+) (*sqlDriver, error) {
 	if len(tables) == 0 {
 		return nil, errors.New("sql_clients needs a cluster on PostgreSQL: pass --store postgresql")
 	}
@@ -49,6 +55,10 @@ func connectSQLDriver(ctx context.Context, spec *Spec, clientCount int, tables [
 	if spec.SQLClients.Proxy {
 		driver.proxy = driver.sides[1]
 		driver.proxy.copy = history.Owner
+	}
+	if spec.HasGroup() {
+		driver.group = &groupWriter{proxy: driver.proxy, anomalies: anomalies}
+		driver.checker = &groupChecker{stores: slices.Concat(driver.sides[:1], driver.sides[2:]), anomalies: anomalies}
 	}
 	for range clientCount {
 		driver.routers = append(driver.routers, newSQLRouter(tableName, driver.sides))
@@ -162,13 +172,26 @@ func (d *sqlDriver) sendWrite(ctx context.Context, codec *rowCodec, write *histo
 		lock.Lock()
 		defer lock.Unlock()
 	}
-	statement := sqlStatement{write.Kind, account, arguments, func(side *sqlSide, rows pgx.Rows) error {
+	statement := sqlStatement{kind: write.Kind, account: account, arguments: arguments}
+	statement.receive = func(side *sqlSide, rows pgx.Rows) error {
 		rows.Close()
 		if write.Copy, write.Version = side.copy, 0; rows.Err() == nil && rows.CommandTag().RowsAffected() > 0 {
 			write.Version = history.PreloadedVersion + history.Version(d.writeCount.Add(1))
 		}
 		return rows.Err()
-	}}
+	}
+	if d.group != nil {
+		statement.continueTransaction = func(tx pgx.Tx) error {
+			if write.Version == 0 {
+				return nil
+			}
+			rest := shipmentTransaction{
+				groupWriter: d.group, tx: tx, shipmentID: codec.keys.GetShipmentID(write.Key), accountID: account,
+				updatedAt: codec.getTimestamp(write.Key, write.Value.Last),
+			}
+			return rest.writeChildren(ctx, write.Kind)
+		}
+	}
 	isUnknown, err := d.runStatement(ctx, d.routers[write.Client], attempt, statement)
 	switch hasChangedRow := write.Version != 0; {
 	case isUnknown && hasChangedRow:
@@ -188,10 +211,11 @@ func (d *sqlDriver) readRow(ctx context.Context, codec *rowCodec, read *history.
 	defer cancel()
 	var values [][]any
 	account, arguments := codec.keys.GetAccountID(read.Key), d.listArguments(codec, history.Read, read.Key, 0)
-	statement := sqlStatement{history.Read, account, arguments, func(_ *sqlSide, rows pgx.Rows) (err error) {
+	statement := sqlStatement{kind: history.Read, account: account, arguments: arguments}
+	statement.receive = func(_ *sqlSide, rows pgx.Rows) (err error) {
 		values, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) ([]any, error) { return row.Values() })
 		return err
-	}}
+	}
 	_, err := d.runStatement(ctx, d.routers[read.Client], noDirectAttempt, statement)
 	if err != nil {
 		return client.EncodedRow{}, err

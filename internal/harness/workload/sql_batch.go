@@ -13,13 +13,15 @@ import (
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
-// sqlStatement is a transaction of one statement.
+// sqlStatement is a transaction's first statement.
 type sqlStatement struct {
 	kind      history.Kind
 	account   int64
 	arguments []any
 	// receive gets the result of each attempt that reaches the statement.
 	receive func(*sqlSide, pgx.Rows) error
+	// continueTransaction, unless nil, runs further statements before the commit. Only the proxy's clients call it.
+	continueTransaction func(pgx.Tx) error
 }
 
 // runStatement commits statement on its write side. After an error, isUnknown says that it may have committed.

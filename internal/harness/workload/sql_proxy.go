@@ -14,12 +14,15 @@ func (d *sqlDriver) runThroughProxy(ctx context.Context, statement sqlStatement)
 	}
 	defer connection.Release()
 	mayHaveCommitted := d.spec.SQLClients.Batches
-	run := func(pgx.Tx) error {
+	run := func(tx pgx.Tx) error {
 		rows, err := connection.Query(ctx, d.proxy.statements[statement.kind], statement.arguments...)
 		if err != nil {
 			return err
 		}
 		err = statement.receive(d.proxy, rows)
+		if err == nil && statement.continueTransaction != nil {
+			err = statement.continueTransaction(tx)
+		}
 		mayHaveCommitted = mayHaveCommitted || err == nil
 		return err
 	}

@@ -31,6 +31,8 @@ type SQLClients struct {
 	Connections int `yaml:"connections"`
 	// Proxy sends the statements to the cluster's proxies, with a connection for each client and no router.
 	Proxy bool `yaml:"proxy"`
+	// Group makes each write a transaction over a table group. It needs Proxy.
+	Group bool `yaml:"group"`
 	// Pooler starts a PgBouncer in transaction mode in front of each server of a local cluster.
 	Pooler bool `yaml:"pooler"`
 	// PoolerPort is the port of a pooler that already runs on each server's host.
@@ -45,20 +47,25 @@ type SQLClients struct {
 	Indexes [][]string `yaml:"indexes"`
 }
 
+// HasGroup reports whether the workload writes a table group.
+func (s *Spec) HasGroup() bool { return s.SQLClients != nil && s.SQLClients.Group }
+
 // SQLTable is how SQL clients reach the table on one side.
 type SQLTable struct {
 	// Pool is the same pointer for the tables that share their connections.
 	Pool *pgxpool.Config
 	// Schema is the table's PostgreSQL schema. Empty means public.
 	Schema string
+	// Name is the store's name in the messages of a group's checks.
+	Name string
 }
 
 // sqlSide is the source or a shard. All clients of a process share its connections.
 type sqlSide struct {
-	pool       *pgxpool.Pool
-	schema     string
-	copy       history.Copy
-	statements map[history.Kind]string
+	pool         *pgxpool.Pool
+	name, schema string
+	copy         history.Copy
+	statements   map[history.Kind]string
 }
 
 // Begin implements pgroute.Table's Database. ctx must have a deadline.
@@ -105,7 +112,7 @@ type sqlSides []*sqlSide
 func connectSQLSides(ctx context.Context, tableName string, tables []SQLTable) (sides sqlSides, err error) {
 	pools := map[*pgxpool.Config]*pgxpool.Pool{}
 	for _, table := range tables {
-		side := &sqlSide{schema: cmp.Or(table.Schema, "public"), copy: history.Shards}
+		side := &sqlSide{name: table.Name, schema: cmp.Or(table.Schema, "public"), copy: history.Shards}
 		side.statements = buildStatements(pgx.Identifier{side.schema, tableName})
 		if pools[table.Pool] == nil {
 			if pools[table.Pool], err = pgxpool.NewWithConfig(ctx, table.Pool); err != nil {

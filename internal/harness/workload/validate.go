@@ -80,6 +80,7 @@ func (s *Spec) Validate() error {
 		requireRange(&p, "sql_clients.connections", sql.Connections, 0, maxClients)
 		p.require(!sql.Proxy || !sql.Pooler && sql.PoolerPort == 0 && sql.DirectShare == 0 && sql.StaleShare == 0,
 			"sql_clients.proxy excludes pooler, pooler_port, direct_share and stale_share")
+		p.require(!sql.Group || sql.Proxy && !sql.Batches, "sql_clients.group needs proxy, and excludes batches")
 		requireRange(&p, "sql_clients.direct_share", sql.DirectShare, 0, 1)
 		requireRange(&p, "sql_clients.stale_share", sql.StaleShare, 0, 1)
 		p.require(!sql.Pooler || sql.PoolerPort == 0, "sql_clients takes either pooler or pooler_port")
