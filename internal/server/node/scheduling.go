@@ -26,6 +26,8 @@ const (
 	minSourceProcessorCount, minProcessorCount = 4, 2
 	// The total table's leader must work off the backlog of a slow sync within milliseconds, so it gets more headroom.
 	maxSourceUtilization, maxUtilization = 0.7, 0.88
+	// A proxy's cost per statement falls as its processors get busier. See journal/proxy-speed.md.
+	maxProxyUtilization = 0.8
 	// diskWaitProcessorCount is about the lookups that wait for the disk at a time.
 	diskWaitProcessorCount = 4
 	// A node may use bulkShareCount times its even share of a machine's cores for background work.
@@ -48,6 +50,9 @@ const (
 func (n *node) configureScheduling() {
 	// A proxy carries the application's statements, and never waits for a disk.
 	if isProxyOnly(n.self) {
+		priority.FavorProcess()
+		processors := priority.ProcessorOptions{MinCount: minProcessorCount, MaxUtilization: maxProxyUtilization}
+		n.startLoop(func(ctx context.Context) { priority.AdjustProcessors(ctx, processors) })
 		return
 	}
 	neighbors := n.listNeighbors()
