@@ -94,7 +94,7 @@ func (s *session) isAbandoningWait() bool {
 // are known and can be replayed. Whoever clears one of the conditions calls it, and holds the mutex.
 func (s *session) releaseIfIdle() {
 	server := s.server
-	isBusy := s.isProcessing || s.isReplying || s.isInRequest || s.isInReply || s.cancelCount > 0
+	isBusy := s.isProcessing || s.isReplying || s.isInRequest || s.isInReply || s.cancelCount > 0 || s.isSuspended()
 	if isBusy || s.failure != nil || server != nil && !server.isIdle() || s.routing.transaction.isOpen() {
 		return
 	}

@@ -30,6 +30,9 @@ func (s *session) forwardReplies(server *serverConnection) (isServerWaiting bool
 		s.isInReply = frame.IsPartial && server.forwardsMessage
 		isServerWaiting = frame.Type == pgwire.ReadyForQuery && server.requests.getLength() == 0
 	}
+	if err == nil {
+		err = s.resumeIfAnswered(server)
+	}
 	if len(server.replies) > 0 && s.routing.attempt.state == attemptPassed {
 		var hasChangedDefinition, hasChangedReferences bool
 		isIdle := isServerWaiting && server.forwardsMessage && server.status == pgwire.StatusIdle

@@ -90,7 +90,7 @@ func (s *session) cancelStatement() {
 	case server != nil && server.requests.hasClientRequest(),
 		s.routing.isAwaitingLock && s.routing.attempt.state == attemptOpen:
 		s.sendCancel()
-	case s.isProcessing:
+	case s.isProcessing || s.isSuspended():
 		s.isCancelPending = true
 		s.interruptWait()
 	}

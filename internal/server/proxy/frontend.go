@@ -18,7 +18,10 @@ func (s *session) processMessages() (isClientWaiting bool, err error) {
 		s.changed.Wait()
 	}
 	s.isProcessing, s.hasCheckedOwnership = true, false
-	for err = s.failure; err == nil; {
+	if err = s.failure; err == nil {
+		err = s.resumeUnit()
+	}
+	for err == nil {
 		frame, isComplete, frameErr := s.reader.Next()
 		if !isComplete {
 			err = frameErr
@@ -34,7 +37,7 @@ func (s *session) processMessages() (isClientWaiting bool, err error) {
 	if flushErr := s.flushRequests(); err == nil {
 		err = flushErr
 	}
-	s.isProcessing, s.isCancelPending = false, false
+	s.isProcessing, s.isCancelPending = false, s.isCancelPending && s.isSuspended()
 	s.releaseIfIdle()
 	return isClientWaiting, err
 }

@@ -22,6 +22,9 @@ type routingState struct {
 	unit        unit
 	transaction transaction
 	attempt     attempt
+	// suspended has a subject while the session's goroutine has left an attempt open. See suspension.go.
+	suspended  sentUnit
+	maySuspend bool
 	// parked has the connections that the session holds beside its server: pinned ones, and parts of the transaction.
 	parked []*serverConnection
 	// lastServer is only compared.
@@ -75,6 +78,9 @@ var errBoundBeforeCutover = statementError{&pgconn.PgError{
 
 // dispatchFrame passes a client's frame to the router or to the pooler.
 func (s *session) dispatchFrame(frame pgwire.Frame) error {
+	if err := s.resumeUnit(); err != nil {
+		return err
+	}
 	if len(s.proxy.shardSides) > 0 && !frame.IsContinuation {
 		err := s.chooseMode(frame.Type)
 		if errors.Is(err, errCanceled) {
@@ -123,11 +129,15 @@ func (s *session) chooseMode(messageType byte) error {
 // runUnit sends the messages that the session has collected.
 func (s *session) runUnit() error {
 	pending := &s.routing.unit
-	if pending.isEmpty() && !pending.needsSync {
+	if pending.isEmpty() && !pending.needsSync || s.isSuspended() {
 		return nil
 	}
-	defer s.clearUnit()
-	return s.completeUnit(pending)
+	err := s.completeUnit(pending)
+	if s.isSuspended() {
+		return nil
+	}
+	s.clearUnit()
+	return err
 }
 
 // completeUnit answers each message of u, and ends the implicit transaction if u does.
@@ -149,6 +159,11 @@ func (s *session) completeUnit(u *unit) error {
 		}
 		return s.leaveUnneededServer()
 	}
+	return s.endUnit(u, endsBatch)
+}
+
+// endUnit follows a unit whose messages have been sent or refused.
+func (s *session) endUnit(u *unit, endsBatch bool) error {
 	if u.needsSync && !s.isCopyingIn() {
 		if err := s.reportFailure(u, s.enterCommittingSide()); err != nil {
 			return err

@@ -72,15 +72,36 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 		!found.plan.Has(route.HasSeveralCommands)
 	err = s.forwardUnit(u, sendsSync)
 	server.query, s.routing.endsImplicitBlock = nil, false
-	if err == nil && isAttempt {
-		err = s.finishAttempt()
-	}
 	if err != nil {
 		s.undoParse(found)
 		return err
 	}
-	u.needsSync = u.needsSync && !sendsSync
-	s.recordStatement(found, chosen)
+	sent := sentUnit{subject: found, destination: chosen, isAttempt: isAttempt, hasSync: sendsSync}
+	if s.canSuspend(sent) {
+		s.routing.suspended = sent
+		return errSuspended
+	}
+	return s.finishSending(sent)
+}
+
+// sentUnit is a unit whose messages the pooler has taken.
+type sentUnit struct {
+	subject            *subject
+	destination        destination
+	isAttempt, hasSync bool
+}
+
+// finishSending waits for the outcome of an attempt, and records a unit that its side has taken.
+func (s *session) finishSending(sent sentUnit) error {
+	if sent.isAttempt {
+		if err := s.finishAttempt(); err != nil {
+			s.undoParse(sent.subject)
+			return err
+		}
+	}
+	u := sent.subject.unit
+	u.needsSync = u.needsSync && !sent.hasSync
+	s.recordStatement(sent.subject, sent.destination)
 	return nil
 }
 

@@ -10,10 +10,17 @@ import (
 
 // runStatement sends a statement until a side takes it. A handoff makes it wait and begin again.
 func (s *session) runStatement(subject *subject) error {
+	s.routing.maySuspend = subject.unit == &s.routing.unit
+	err := s.tryStatement(subject)
+	s.routing.maySuspend = false
+	return s.retryStatement(subject, err)
+}
+
+// retryStatement takes the result of a statement's first try.
+func (s *session) retryStatement(subject *subject, err error) error {
 	var held hold
 	defer s.endHold(&held)
-	for {
-		err := s.tryStatement(subject)
+	for ; ; err = s.tryStatement(subject) {
 		if _, isRefusal := errors.AsType[*route.Refusal](err); isRefusal {
 			err = s.confirmRefusal(err)
 		}

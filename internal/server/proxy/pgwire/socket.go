@@ -2,9 +2,12 @@ package pgwire
 
 import (
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -19,6 +22,8 @@ type Socket struct {
 	hasTLS     bool
 	// writeTimeout limits a Write that the peer does not read. Zero means no limit.
 	writeTimeout time.Duration
+	// isReadingStopped tells the read deadline of StopReading from that of Wake.
+	isReadingStopped atomic.Bool
 
 	writeMutex sync.Mutex
 	unwritten  []byte
@@ -43,12 +48,28 @@ func NewSocket(connection net.Conn, writeTimeout time.Duration) (*Socket, error)
 	return s, connection.SetDeadline(time.Time{})
 }
 
-// ReadLoop fills reader and calls process after each read, until either fails.
+// ReadLoop fills reader and calls process after each read and each Wake, until either fails.
 //
 // process returns isPeerWaiting if the input ends where the peer waits for a message. The loop then waits for the
 // poller without reading again. It can miss an end of file that came with that input, but the next Write reveals it.
 func (s *Socket) ReadLoop(reader *Reader, process func() (isPeerWaiting bool, err error)) error {
 	defer reader.ReleaseBuffer()
+	for {
+		if err := s.readUntilDeadline(reader, process); err != nil {
+			return err
+		}
+		// In this order, a concurrent StopReading either is seen or sets the deadline again.
+		if s.connection.SetReadDeadline(time.Time{}) != nil || s.isReadingStopped.Load() {
+			return os.ErrDeadlineExceeded
+		}
+		if _, err := process(); err != nil {
+			return err
+		}
+	}
+}
+
+// readUntilDeadline returns nil at the read deadline.
+func (s *Socket) readUntilDeadline(reader *Reader, process func() (bool, error)) error {
 	if s.hasTLS {
 		return s.readEncrypted(reader, process)
 	}
@@ -60,6 +81,13 @@ func (s *Socket) ReadLoop(reader *Reader, process func() (isPeerWaiting bool, er
 	})
 	if loopErr != nil {
 		return loopErr
+	}
+	return ignoreDeadline(err)
+}
+
+func ignoreDeadline(err error) error {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil
 	}
 	return err
 }
@@ -102,7 +130,7 @@ func (s *Socket) readEncrypted(reader *Reader, process func() (bool, error)) err
 		}
 		byteCount, err := s.connection.Read(space)
 		if byteCount == 0 && err != nil {
-			return err
+			return ignoreDeadline(err)
 		}
 		reader.Fill(byteCount)
 		if _, err := process(); err != nil {
@@ -140,10 +168,16 @@ func (s *Socket) tryWrite(descriptor uintptr) bool {
 	return true
 }
 
-// StopReading ends ReadLoop when it next waits for input.
-func (s *Socket) StopReading() {
+// Wake makes ReadLoop call process when it next waits for input.
+func (s *Socket) Wake() {
 	// The deadline fails only on a closed connection.
 	_ = s.connection.SetReadDeadline(time.Unix(1, 0))
+}
+
+// StopReading ends ReadLoop when it next waits for input.
+func (s *Socket) StopReading() {
+	s.isReadingStopped.Store(true)
+	s.Wake()
 }
 
 // StopWriting sends an end of file. ReadLoop continues until the peer closes its side.
