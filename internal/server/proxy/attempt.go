@@ -133,6 +133,11 @@ func (s *session) beginAttempt(chosen destination) (hasRequests bool, err error)
 	if err := s.enterSide(chosen.side); err != nil {
 		return false, err
 	}
+	if slices.Equal(chosen.shards, everyShard) {
+		if err := s.confirmFence(); err != nil {
+			return false, err
+		}
+	}
 	server, a := s.server, &s.routing.attempt
 	for s.failure == nil && s.isReplying {
 		s.changed.Wait()
@@ -145,6 +150,8 @@ func (s *session) beginAttempt(chosen destination) (hasRequests bool, err error)
 	s.sendLog()
 	for _, shard := range chosen.shards {
 		switch {
+		case chosen.isCheckedByTrigger && shard == allShards:
+			a.mayMeetFence = true
 		case chosen.isCheckedByTrigger && server.confirmedEpochs[shard] == s.routing.ownership.Epochs[shard]:
 			a.mayMeetFence, a.mayMeetAbort = true, true
 		case !slices.Contains(server.part.checked, sideCheck{chosen.side, shard}):

@@ -190,12 +190,3 @@ func (s *session) recordStatement(found *subject, chosen destination) {
 	s.recordSideValues(plan, chosen)
 	s.recordHiddenSettings(found)
 }
-
-// isCheckedByTrigger reports whether a statement is a transaction of its own that writes on a shard. The fence's
-// statement trigger then makes the side check, which the server would otherwise run twice.
-func (s *session) isCheckedByTrigger(found *subject, chosen destination) bool {
-	u, plan := found.unit, found.plan
-	return plan.Has(route.WritesShard) && !plan.Has(route.GeneratesKey|route.HasSeveralCommands) &&
-		!chosen.side.isSource() && (u.isQuery() || u.needsSync && u.has(executeStep)) && !u.isPartial &&
-		!s.routing.transaction.isOpen() && !s.hasAnyState() && !s.hasSnapshotIsolation()
-}

@@ -91,6 +91,8 @@ type serverConnection struct {
 	arrayColumns []int
 	// confirmedEpochs has, by shard, an epoch that the backend has shown its side to have reached.
 	confirmedEpochs map[int]uint32
+	// fencedOwnership is the result of a read that began while this connection to the source was open.
+	fencedOwnership *source.Ownership
 }
 
 func newServerConnection(d *database, acquired *slot, connection *upstream.Connection) (*serverConnection, error) {

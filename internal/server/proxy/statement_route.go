@@ -71,7 +71,8 @@ func (s *session) tryStatement(subject *subject) (err error) {
 	usesGroup := plan.Kind != route.Source && plan.Kind != route.Tableless && subject.side == nil
 	// An implicit transaction has no savepoint that would let it outlast a failed check.
 	isFragile := usesGroup && !routing.transaction.isExplicit && routing.transaction.bound == s.proxy.sourceSide
-	if isFragile || subject.revokesOnShards() || !routing.ownership.IsDivided && (usesGroup || s.hasSnapshotIsolation()) {
+	mayUseOldRows := usesGroup && !s.isGuardedByFence(plan) || s.hasSnapshotIsolation()
+	if isFragile || subject.revokesOnShards() || !routing.ownership.IsDivided && mayUseOldRows {
 		if routing.ownership, err = s.readOwnership(); err != nil {
 			return err
 		}
