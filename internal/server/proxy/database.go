@@ -37,6 +37,7 @@ type database struct {
 	metrics *counters
 	// index is in Proxy.databases, and 0 for the source. The other fields of this block are for a shards' database.
 	index    int
+	sides    []*side
 	catalog  *source.ShardDatabase
 	listener *source.Listener
 	// siblingCount is the number of the shards' databases at address, which share that server's connections.

@@ -133,8 +133,8 @@ func (s *session) takeServer(target *side) error {
 	}
 	// Sessions that hold one connection each and wait for another could otherwise exhaust two pools.
 	s.waiter.MayOverflow = s.hasOtherParts() || s.routing.unit.isDescription()
-	// A connection keeps to one shard where it can, because it has that schema's plans. The source's Affinity is 0.
-	s.waiter.Affinity = target.shard - allShards
+	// A connection keeps to the shards that it has served, because it has those schemas' plans.
+	s.waiter.Affinity = target.affinity
 	server, err := s.acquireServerOn(d)
 	s.waiter.MayOverflow, s.waiter.Affinity = false, 0
 	failure, hasCode := errors.AsType[*pgconn.PgError](err)

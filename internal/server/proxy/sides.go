@@ -40,6 +40,8 @@ type side struct {
 	// renamesSchema means that schema is not the source's, so that each statement's text has to name it.
 	renamesSchema bool
 	metadata      string
+	// affinity is the side's position in database.sides plus 1, and 0 for the source.
+	affinity int
 	// checkQueries has the side check of each shard that the side can own.
 	checkQueries map[int]string
 }
@@ -103,7 +105,9 @@ func (p *Proxy) openSides() error {
 			d.listener = d.catalog.NewListener(p.relayNotification, p.endListeningSessions)
 			opened[location.Database], p.databases = d, append(p.databases, d)
 		}
-		p.shardSides = append(p.shardSides, newSide(shard, d, location.Schema, options))
+		created := newSide(shard, d, location.Schema, options)
+		p.shardSides, d.sides = append(p.shardSides, created), append(d.sides, created)
+		created.affinity = len(d.sides)
 	}
 	return nil
 }

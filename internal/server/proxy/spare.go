@@ -34,7 +34,7 @@ func (p *Proxy) openSpareConnections(ctx context.Context, d *database) {
 			continue
 		}
 		for d.pool.CountSlots(key) < d.scaleConnectionCount(sourceCount) && ctx.Err() == nil {
-			spare := d.pool.AcquireNew(key)
+			spare := d.pool.AcquireNew(key, 0)
 			if spare == nil || d.fillSlot(spare, owner, func() bool { return true }) != nil {
 				break
 			}

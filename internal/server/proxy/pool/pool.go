@@ -35,8 +35,9 @@ type Slot[C Connection] struct {
 	// IsNew means that the Slot has no Connection yet.
 	IsNew bool
 
-	key               Key
-	affinity          int
+	key Key
+	// affinities has a bit for each Waiter.Affinity that the slot has served.
+	affinities        uint64
 	createdAt         time.Time
 	isIdle, isRemoved bool
 	// isReserved means that the last session would lose state if another one took the slot.
@@ -44,6 +45,12 @@ type Slot[C Connection] struct {
 	// idleSweepCount is the number of calls of Sweep since the release.
 	idleSweepCount int
 }
+
+func getAffinityBit(affinity int) uint64 { return 1 << (affinity % 64) }
+
+func (s *Slot[C]) addAffinity(affinity int) { s.affinities |= getAffinityBit(affinity) }
+
+func (s *Slot[C]) hasAffinity(affinity int) bool { return s.affinities&getAffinityBit(affinity) != 0 }
 
 // Options bounds a Pool.
 type Options struct {
@@ -86,7 +93,7 @@ func (p *Pool[C]) Acquire(key Key, preferredID uint64, waiter *Waiter[C]) (*Slot
 		slot = p.createSlot(key)
 	}
 	if slot != nil {
-		slot.affinity = waiter.Affinity
+		slot.addAffinity(waiter.Affinity)
 		return slot, nil
 	}
 	if waiter.MayOverflow && p.overflow.take(key) != nil {
@@ -110,11 +117,11 @@ func (p *Pool[C]) chooseIdle(key Key, preferredID uint64, affinity int) int {
 	for index, slot := range slices.Backward(p.idle) {
 		switch {
 		case slot.key != key:
-		case slot.ID == preferredID && (slot.isReserved || slot.affinity == affinity):
+		case slot.ID == preferredID && (slot.isReserved || affinity == 0 || slot.hasAffinity(affinity)):
 			return index
 		case slot.isReserved:
 			reservedIndex = index
-		case affinity != 0 && slot.affinity == affinity:
+		case affinity != 0 && slot.hasAffinity(affinity):
 			affineIndex = max(affineIndex, index)
 		default:
 			freeIndex = index
@@ -206,13 +213,15 @@ func (p *Pool[C]) AcquireSpare(key Key) *Slot[C] {
 }
 
 // AcquireNew returns a new slot, or nil if the pool has no room for it.
-func (p *Pool[C]) AcquireNew(key Key) *Slot[C] {
+func (p *Pool[C]) AcquireNew(key Key, affinity int) *Slot[C] {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.slotCount >= p.options.Size || !p.canGrow(key) {
 		return nil
 	}
-	return p.createSlot(key)
+	slot := p.createSlot(key)
+	slot.addAffinity(affinity)
+	return slot
 }
 
 // CountSlots returns the number of a key's slots, whether idle or not.

@@ -64,6 +64,21 @@ func TestSlotKeepsToItsAffinityAndOvertakesOnlyBriefly(t *testing.T) {
 	}
 }
 
+func TestSlotKeepsEveryAffinityThatItHasServed(t *testing.T) {
+	p := newPool(2)
+	unused, shared := p.AcquireNew(firstKey, 1), p.AcquireNew(firstKey, 2)
+	p.Release(shared, false)
+	slot, _ := p.Acquire(firstKey, 0, &Waiter[*connection]{Affinity: 3})
+	p.Release(unused, false)
+	p.Release(slot, false)
+	for _, affinity := range []int{2, 3} {
+		if slot, _ = p.Acquire(firstKey, 0, &Waiter[*connection]{Affinity: affinity}); slot != shared {
+			t.Fatalf("affinity %d got slot %d, expected %d", affinity, slot.ID, shared.ID)
+		}
+		p.Release(slot, false)
+	}
+}
+
 func TestWaitersAreServedInOrder(t *testing.T) {
 	p := newPool(1)
 	slot := acquire(t, p, firstKey, 0)

@@ -28,7 +28,7 @@ func (p *Pool[C]) retire(slot *Slot[C]) {
 
 func (p *Pool[C]) grant(index int, slot *Slot[C]) {
 	if slot != nil {
-		slot.affinity = p.waiters[index].Affinity
+		slot.addAffinity(p.waiters[index].Affinity)
 	}
 	p.waiters[index].granted <- slot
 	p.waiters = slices.Delete(p.waiters, index, index+1)
@@ -38,12 +38,12 @@ func (p *Pool[C]) grant(index int, slot *Slot[C]) {
 // overtaken at most Size times, which is about the duration of one transaction.
 func (p *Pool[C]) chooseWaiter(slot *Slot[C], firstIndex int) int {
 	first := p.waiters[firstIndex]
-	if slot.affinity == 0 || first.overtakenCount >= p.options.Size {
+	if first.Affinity == 0 || first.overtakenCount >= p.options.Size {
 		return firstIndex
 	}
 	candidates := p.waiters[firstIndex:min(len(p.waiters), firstIndex+maxCandidateCount)]
 	offset := slices.IndexFunc(candidates, func(waiter *Waiter[C]) bool {
-		return waiter.key == slot.key && waiter.Affinity == slot.affinity
+		return waiter.key == slot.key && slot.hasAffinity(waiter.Affinity)
 	})
 	if offset <= 0 {
 		return firstIndex

@@ -18,7 +18,8 @@ type Waiter[C Connection] struct {
 	// MayOverflow marks a request that cannot begin a transaction. See overflowSlot.
 	MayOverflow bool
 
-	// Affinity, unless 0, prefers a slot whose last request had the same one, and whose caches therefore fit.
+	// Affinity, unless 0, prefers a slot that has served the same one, and whose caches therefore fit. Values that
+	// differ by a multiple of 64 count as one.
 	Affinity int
 
 	key Key
