@@ -46,6 +46,8 @@ type database struct {
 	hasPoolSize  atomic.Bool
 	// shardShare is the fraction of the shards that the database holds.
 	shardShare float64
+	// spareCount belongs to openSpareConnections, which gives the sides their connections in turn.
+	spareCount int
 	// lastSequenceRead is when a session was last pinned for currval or lastval.
 	lastSequenceRead atomic.Pointer[time.Time]
 

@@ -2,8 +2,11 @@ package proxy
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pool"
 )
@@ -34,13 +37,33 @@ func (p *Proxy) openSpareConnections(ctx context.Context, d *database) {
 			continue
 		}
 		for d.pool.CountSlots(key) < d.scaleConnectionCount(sourceCount) && ctx.Err() == nil {
-			spare := d.pool.AcquireNew(key, 0)
-			if spare == nil || d.fillSlot(spare, owner, func() bool { return true }) != nil {
+			target, warming := d.sides[d.spareCount%len(d.sides)], *owner
+			warming.login.WarmUpQuery = p.buildWarmUpQuery(target)
+			spare := d.pool.AcquireNew(key, target.affinity)
+			if spare == nil || d.fillSlot(spare, &warming, func() bool { return true }) != nil {
 				break
 			}
 			d.pool.Release(spare, false)
+			d.spareCount++
 		}
 	}
+}
+
+// buildWarmUpQuery returns an upstream.Login.WarmUpQuery that compiles a shard's side check and loads its tables'
+// catalog entries, which is over half of what a backend's first statements cost. It reads no row of those tables.
+// The check fails before the cutover, and a handler keeps that out of the server's log.
+func (p *Proxy) buildWarmUpQuery(target *side) string {
+	statements := []string{target.checkQueries[target.shard], "SELECT count(*) FROM " + target.metadata + ".route"}
+	for table, shardKey := range p.options.Group.ShardKeys {
+		statements = append(statements, fmt.Sprintf("EXPLAIN SELECT * FROM ONLY %s ORDER BY %s",
+			pgx.Identifier{target.schema, table}.Sanitize(), pgx.Identifier{shardKey}.Sanitize()))
+	}
+	block := "BEGIN SET LOCAL lock_timeout = '10ms';"
+	for _, statement := range statements {
+		block += " BEGIN EXECUTE " + quoteLiteral(statement) + "; EXCEPTION WHEN OTHERS THEN END;"
+	}
+	return "DO " + quoteLiteral(block+" END") +
+		"; SELECT WHERE pg_catalog.to_regnamespace(" + quoteLiteral(target.metadata) + ") IS NULL"
 }
 
 // listIdentities returns the login of one open session for each key.

@@ -21,6 +21,8 @@ var (
 	ErrPasswordRequired = pgwire.NewError(pgwire.InvalidPassword, "the server requires a password")
 	// ErrPlaintextRequired is the ErrPasswordRequired of a method that SCRAM keys cannot satisfy.
 	ErrPlaintextRequired = fmt.Errorf("%w by a method other than SCRAM", ErrPasswordRequired)
+	// errNotReady is explained at Login.WarmUpQuery.
+	errNotReady = pgwire.NewError(pgwire.CannotConnectNow, "the database lacks the objects of the warm-up")
 )
 
 // Login is a client's identity. It has SCRAM keys, a password or neither.
@@ -34,6 +36,9 @@ type Login struct {
 	SourceDefaults string
 	// ShownSettings has the names for Connection.Settings.
 	ShownSettings []string
+	// WarmUpQuery, unless empty, fills the backend's caches. It runs last, and only for a role that may use PL/pgSQL.
+	// If it returns a row, the login fails with errNotReady. Its own failure is ignored.
+	WarmUpQuery string
 }
 
 // Connection is ready for a query.
@@ -89,7 +94,29 @@ func (c *Connection) logIn(login Login, needsBinding bool) error {
 			if slices.Contains(c.Parameters, pgwire.Parameter{Name: "in_hot_standby", Value: "on"}) {
 				return errors.New("the server is a standby")
 			}
-			return c.readPrivileges(login.ShownSettings)
+			if err := c.readPrivileges(login.ShownSettings); err != nil {
+				return err
+			}
+			return c.warmUp(login.WarmUpQuery)
+		}
+	}
+}
+
+func (c *Connection) warmUp(query string) (result error) {
+	if query == "" || !c.CanCleanSelectively {
+		return nil
+	}
+	if _, err := c.Write(pgwire.AppendEncoded(nil, &pgproto3.Query{String: query})); err != nil {
+		return err
+	}
+	for {
+		switch messageType, _, err := pgwire.ReadLoginMessage(c); {
+		case err != nil:
+			return err
+		case messageType == pgwire.DataRow:
+			result = errNotReady
+		case messageType == pgwire.ReadyForQuery:
+			return result
 		}
 	}
 }
