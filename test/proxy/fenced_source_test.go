@@ -3,27 +3,22 @@ package proxy
 import (
 	"fmt"
 	"strconv"
-	"testing"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
-// After a rollback the proxy sends a write to the source without reading the ownership first.
-func TestWriteOnTheFencedSourceFollowsAMissedHandoff(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	settings := c.settings.PostgreSQL
+// requireWritesFollowMissedHandoffs takes an otherwise idle cluster after a rollback, when the proxy sends a write to the
+// source without reading the ownership first.
+func (c *cluster) requireWritesFollowMissedHandoffs() {
+	t, settings := c.T, c.settings.PostgreSQL
 	client := sqlClient{t, c.connect(c.proxyURL + "&application_name=writer")}
-	const update = "UPDATE shipments SET weight_grams = weight_grams + 1 WHERE account_id = 1 AND shipment_id = "
-	client.run("INSERT INTO shipments (shipment_id, account_id, weight_grams) VALUES (0, 1, 0)")
-	c.runCommand("start")
-	c.runCommand("wait", "--until", "ready")
-	c.runHandoff("cutover")
-	c.runHandoff("rollback")
+	defer client.Close(t.Context())
+	const update = "UPDATE shipments SET weight_grams = weight_grams + 1 WHERE account_id = 2 AND shipment_id = "
+	client.run("INSERT INTO shipments (shipment_id, account_id, weight_grams) VALUES (100, 2, 0)")
 
-	location := settings.Shards[pgroute.ComputeShard("1", len(settings.Shards))]
+	location := settings.Shards[pgroute.ComputeShard("2", len(settings.Shards))]
 	shard := sqlClient{t, c.connect(must(c.settings.ResolveURL(location)))}
 	shard.run("SET search_path = " + pgx.Identifier{location.Schema}.Sanitize())
 	for index, write := range []func(id string){
@@ -35,12 +30,12 @@ func TestWriteOnTheFencedSourceFollowsAMissedHandoff(t *testing.T) {
 			}
 		},
 	} {
-		write("0")
-		c.runHandoff("cutover")
+		write("100")
+		c.runHandoff("cutover", "--accept-unsupported-queries")
 		// The total table lacks this row, so an update there would match nothing.
 		c.runCommand("pause", "total")
-		id := strconv.Itoa(index + 1)
-		shard.run("INSERT INTO shipments (shipment_id, account_id, weight_grams) VALUES (" + id + ", 1, 0)")
+		id := strconv.Itoa(101 + index)
+		shard.run("INSERT INTO shipments (shipment_id, account_id, weight_grams) VALUES (" + id + ", 2, 0)")
 		write(id)
 		shard.run("SELECT weight_grams FROM shipments WHERE shipment_id = " + id + " => 1")
 		c.runCommand("resume", "total")
@@ -48,13 +43,13 @@ func TestWriteOnTheFencedSourceFollowsAMissedHandoff(t *testing.T) {
 	}
 
 	// As after a restore, the source's connections end, and it has earlier epochs. Its fence still accepts writes.
-	client.run(update + "0 => UPDATE 1")
+	client.run(update + "100 => UPDATE 1")
 	source := sqlClient{t, c.connect(must(c.settings.ResolveURL(settings.Source)))}
 	const shiftEpochs = "UPDATE %s.ownership SET epoch = epoch + %d"
 	metadata := pgroute.GetMetadataSchema("public", "shipments")
 	source.run("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name = 'writer'",
 		fmt.Sprintf(shiftEpochs, metadata, -2))
-	client.requireWait(update + "0")
+	client.requireWait(update + "100")
 	source.run(fmt.Sprintf(shiftEpochs, metadata, 2))
-	client.run(update + "0 RETURNING weight_grams => 5")
+	client.run(update + "100 RETURNING weight_grams => 5")
 }

@@ -203,6 +203,7 @@ func TestProxyNeverReturnsStaleRowDuringSplit(t *testing.T) {
 	if err := clients.Wait(); err != nil {
 		t.Fatal(err)
 	}
+	c.requireWritesFollowMissedHandoffs()
 	// Neither the pooled connections nor an open transaction that has not used the table may block this.
 	c.runCommand("abort")
 	requireReads()

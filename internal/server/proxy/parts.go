@@ -160,7 +160,7 @@ func (p *Proxy) sizeShardPool(d *database) error {
 			return err
 		}
 		size := computeDefaultPoolSize(connectionLimit, d.siblingCount*(len(p.options.ListPeers())+1))
-		d.pool.SetSize(min(size, d.scaleConnectionCount(maxDefaultPoolSize)))
+		d.pool.SetSize(min(size, burstFactor*d.scaleConnectionCount(maxDefaultPoolSize), maxDefaultPoolSize))
 	}
 	d.hasPoolSize.Store(true)
 	return nil

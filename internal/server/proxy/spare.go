@@ -14,6 +14,8 @@ import (
 const (
 	// hotKeyShare is the part of the load that one shard key is assumed to add to any database.
 	hotKeyShare = 0.125
+	// A shards' pool can grow to burstFactor times its spare connections, as while its server's commits are slow.
+	burstFactor = 2
 	// A role with fewer connections to the source opens those to the shards quickly enough when it needs them.
 	minWarmedConnectionCount = 8
 	spareInterval            = 2 * time.Second
