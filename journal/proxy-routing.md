@@ -91,8 +91,4 @@ and after (`definition.sql`). `migrate` without a file cannot see a `REVOKE`, so
   with a generated shard key goes to the shard of its unique value's hash, where one index decides between concurrent inserts.
 - A policy can hide a parent and not its children, so a miss of the parent is confirmed in the child.
 
-## Open
-
-- Two concurrent inserts of one explicit `id` into two shards both succeed. That needs a lock across shards.
-- If a shard stops following between a write of a reference table and its commit, only that proxy holds back its reads.
-- Reads across shards wait for a whole migration, which took 7 to 10 s on the busy machine, and once over 30 s.
+[One answer from several servers](proxy-consistency.md) continues with unique values, reference tables and deadlocks.

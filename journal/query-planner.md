@@ -83,5 +83,5 @@ result. Recording costs 0.7 µs a statement. Refused shapes have their own memor
 
 ## Not done
 
-A shard key of type timestamp, `cidr` or `macaddr` has no conversion, so it confines nothing. Triggers of co-located tables
-are not read, so a `NOTIFY` in one goes to the shard's listeners. A proxy's record does not survive its restart.
+A `timestamptz` shard key without an offset depends on the session's time zone, so it confines nothing.
+A proxy's record does not survive its restart.

@@ -167,6 +167,15 @@ func TestTransactionsOnDifferentSides(t *testing.T) {
 		writer.requireResult(commit, "COMMIT")
 		reader.requireAvailable(read, "5")
 	})
+	// It is last, because the total table then holds back a row.
+	runCase("known bug: a sequence issues an id that another shard was given", func(client, _ sqlClient) {
+		const insert = "INSERT INTO shipments (id, account_id) VALUES (%s, %s) RETURNING id"
+		next := client.query(fmt.Sprintf(insert, "DEFAULT", "{a}") + " + 1")
+		client.requireAvailable(fmt.Sprintf(insert, next, "{b}"), next)
+		if actual := client.query(fmt.Sprintf(insert, "DEFAULT", "{a}")); actual != next {
+			client.Fatalf("the insert returned %s, not the duplicate %s: remove the known issue", actual, next)
+		}
+	})
 }
 
 // restartProxies appends settings to the configuration.

@@ -1,0 +1,73 @@
+# One answer from several servers
+
+A test of the proxy against an unsplit database found answers that one server would not give. All come from state that
+PostgreSQL keeps per server or per connection: an index, a lock table, a transaction's start time, a row's `xmin`. Times
+are from three cores of an overloaded machine.
+
+## Unique values
+
+R25 excuses only a constraint that the operator has relaxed. A key with a generated column is not relaxed, because the
+shards' sequences have disjoint ranges. An explicit value bypasses the sequence, so the proxy has to enforce that key. The
+earlier check, a lookup in the total table, missed uncommitted rows, rows that the role could not read, inserts on the
+source during a partial cutover, `UPDATE`, `MERGE` and computed values.
+
+| Option | Verdict |
+|---|---|
+| Look on every shard | Still misses uncommitted rows |
+| Insert the value into a table of locks on the source, and roll that back | No limit on the count, but it gives the source part a transaction id, by which the router recognizes a hidden write |
+| A fixed set of lock buckets | Bounded, but two bulk inserts would deadlock on unrelated values |
+| An advisory lock per value on the source, then R26's wait, then a lookup by tablesplit's role | Chosen. Above 500 values a transaction locks the table's values as a whole. Two that pass that count together can get `40P01` |
+
+The lookup tells the client no more than a unique violation does, and runs only for a role that may write the table.
+
+A computed value cannot be locked. For a generated key it is refused. For a relaxed key it is refused only under
+`ON CONFLICT`, whose purpose is to see the other row. `lower`, `upper`, `btrim` and `md5` of a constant are evaluated on the
+server first: doing that in Go would be wrong under a Turkish locale.
+
+Not fixed: an explicit value that another shard's sequence issues later, or has issued to an uncommitted row. One server
+would fail the later insert. I considered refusing a value in the unissued part of another shard's range. The ranges cover
+nearly all of `bigint`, so that refuses every application with random or time-based ids. Advancing that sequence past the
+value would exhaust its range for the same applications.
+
+## Reference tables
+
+After `wait_timeout`, a commit that a shard had not received was acknowledged with a warning, and only the committing proxy
+held back its reads.
+
+| Option | Verdict |
+|---|---|
+| Each proxy renews a lease on "the shards' references are current" | Every join with a reference table fails while the source or a splitter is down, although nothing has changed |
+| The committing proxy sets a flag that the others poll | Useless to a proxy that cannot reach the flag |
+| No acknowledgement until every shard has the commit | Chosen, and it removes the proxy's own flag. The check before the write makes the wait rare |
+
+Until the acknowledgement, a reader can see the new row on the source and then the old one on a shard.
+
+## `now()`, `xmin` and `currval`
+
+Nothing sets a transaction's start time. Rewriting `now()` to the first side's value would leave defaults and triggers with
+the second's, so one row could get two values. Refusing every second use would break `WHERE expires > now()` before a write,
+where a later start changes nothing that a client can prove. So only a *returned* start time binds: its connection stays in
+the transaction, and another side may neither return nor store its own.
+
+A system column is read only on the write side. A handoff still changes `xmin` and `ctid`, as `VACUUM FULL` does `ctid`.
+
+A parent's id from `currval` or `lastval` routes to the shard of the session's last insert into the parent. Evaluating it
+first would need the connection to stay through the lookup.
+
+## Deadlocks
+
+| Option | Verdict |
+|---|---|
+| A timeout on any wait of a session with two connections | Fails sessions that only wait for a slow one |
+| Take advisory locks on the bound shard | They would not exclude other shards' sessions |
+| Join the servers' `pg_blocking_pids` with each proxy's list of sessions that wait on one of several connections | Chosen. It queries only while such a wait has lasted 0.4 s |
+
+## Notifications
+
+A trigger's `NOTIFY` on a shard was already relayed, but was lost while the proxy's own listening connection was down. The
+listening sessions now end when that connection is back, so that they reconnect without a second gap.
+
+## Sequelize's `findOrCreate`
+
+It wraps an `INSERT` in a temporary function. Planning any temporary function's body would need a parser of PL/pgSQL. The
+planner instead recognizes a text that creates, calls and drops such a function, and routes it by the `INSERT`.
