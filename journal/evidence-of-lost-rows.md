@@ -35,6 +35,11 @@ So each rewrite that this code starts carries its own evidence, and the write pa
 Pebble's own compactions are covered only by block checksums and by `verify`. In the row store the result of a merge is
 readable during the second count. `TestKnownBugCutoverMissesARowThatWasLostAfterTheVerification` shows a loss that has no evidence.
 
+That test deletes a row through Pebble while the nodes are stopped, so every checksum is valid. By reasoning, no check closes
+this: only a read of the row can tell, a handoff cannot read a shard within its 2 s fence, and a read before the fence is
+the verification again, with a shorter window after it. The old write side keeps the row, so a rollback and a repair return
+it (`TestRollbackAndRepairReturnARowThatAShardHasLost`), and `verify --repair` saves it before it deletes it there.
+
 ## Saved rows
 
 The files of saved writes already existed for a restored write side. Now every patch passes through them. The hard case is

@@ -46,3 +46,34 @@ func TestCompletenessIsRecordedOnlyFromClusterVersion4(t *testing.T) {
 		}
 	}
 }
+
+type describedStore struct{ change.Store }
+
+func (describedStore) DescribeIndexedValues(context.Context) (string, error) { return "types", nil }
+
+// joinedIndex is an index without rows.
+type joinedIndex struct {
+	change.Sink
+	state *change.State
+}
+
+func (i joinedIndex) Join(_ context.Context, join *change.Join) (change.BatchResult, error) {
+	return i.state.ApplyJoin(join)
+}
+
+// A replica of cluster version 3 cannot decode Join.Description.
+func TestIndexGetsTheColumnTypesWithAJoinFromClusterVersion4(t *testing.T) {
+	for version, expected := range map[clusterversion.Version]string{clusterversion.V3: "", clusterversion.V4: "types"} {
+		index, shards := joinedIndex{state: change.NewState(change.NoLog, []int{0})}, []int{0}
+		f := &follower{
+			target: change.Target{Sink: index, Log: change.NoLog, Shards: shards, IsProjected: true},
+			reader: &Reader{store: describedStore{}, options: Options{
+				Log: change.TotalLog, Topology: &change.Topology{}, Version: clusterversion.NewGate(version, nil),
+			}},
+		}
+		_, err := f.joinAtHead(t.Context(), index.state, change.NewState(change.TotalLog, shards), 0, false)
+		if err != nil || index.state.Description != expected {
+			t.Errorf("version %d stored %q with error %v, expected %q", version, index.state.Description, err, expected)
+		}
+	}
+}
