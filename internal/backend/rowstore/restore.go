@@ -13,29 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/backend/rowstore/changelog"
-	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 	"github.com/tablesplit/tablesplit/internal/system/fsutil"
 )
-
-// Restore implements replication.StateMachine.
-func (t *table) Restore(input io.Reader, index uint64) error {
-	if err := t.stageSnapshot(input, index, 0); err != nil {
-		return errors.Join(fmt.Errorf("receive a snapshot of %s: %w", routing.FormatGroup(t.id), err), fsutil.Remove(t.engine.options.FS, t.getPath("staging")))
-	}
-	return t.runDrained(func() error {
-		t.layerMutex.Lock()
-		defer t.layerMutex.Unlock()
-		for _, step := range []func() error{t.log.Close, t.staging.markComplete, t.staging.finishReplacement, t.loadState} {
-			if err := step(); err != nil {
-				return t.engine.fail(err)
-			}
-		}
-		t.raiseDurable(&t.view.Load().progress)
-		return nil
-	})
-}
 
 // stager builds the staging directory from the sections of a snapshot.
 type stager struct {

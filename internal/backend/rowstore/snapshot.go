@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tablesplit/tablesplit/internal/cluster/replication"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
@@ -29,15 +28,6 @@ const (
 	maxSectionBytes    = 64 << 20
 )
 
-// OpenSnapshot implements replication.StateMachine.
-func (t *table) OpenSnapshot() (replication.Snapshot, error) {
-	layers, err := t.openLayerSnapshot()
-	if err != nil {
-		return nil, err
-	}
-	return layers, nil
-}
-
 func (s *layerSnapshot) Index() uint64 { return s.view.appliedIndex }
 
 type sectionWriter struct {
@@ -54,18 +44,6 @@ func (w *sectionWriter) writeSection(kind byte, body []byte) {
 			w.byteCount += int64(count)
 		}
 	}
-}
-
-func (s *layerSnapshot) WriteTo(output io.Writer) (int64, error) {
-	w := &sectionWriter{output: output}
-	w.writeSection(sectionFormat, binary.AppendUvarint(nil, formatVersion))
-	s.writeLog(w, 0)
-	for _, span := range listLiveSpans(s.table.id) {
-		s.writeSpan(w, sectionLive, s.live, span)
-	}
-	s.writeSpan(w, sectionBase, s.base, getBaseSpan(s.table.id, s.view.generation))
-	w.writeSection(sectionEnd, nil)
-	return w.byteCount, w.err
 }
 
 // writeLog sends the records above position after that a reader holds.

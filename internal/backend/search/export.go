@@ -21,11 +21,11 @@ type export struct {
 
 // OpenExport implements replication.IncrementalStateMachine.
 func (p *partition) OpenExport() (replication.Export, error) {
-	opened, err := p.OpenSnapshot()
+	opened, err := p.openSnapshot()
 	if err != nil {
 		return nil, err
 	}
-	e := &export{snapshot: opened.(*snapshot)}
+	e := &export{snapshot: opened}
 	e.manifest, e.files = newManifest(e.whole)
 	return e, nil
 }

@@ -125,7 +125,7 @@ func TestDamageWhileOpenStopsTheReplica(t *testing.T) {
 		},
 		"a snapshot": func(t *testing.T, r *testReplica, path string) error {
 			flipBit(t, path, 9)
-			snapshot, err := r.OpenSnapshot()
+			snapshot, err := r.openSnapshot()
 			requireNoError(t, err)
 			defer snapshot.Close()
 			_, err = snapshot.WriteTo(&bytes.Buffer{})

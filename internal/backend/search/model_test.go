@@ -134,7 +134,7 @@ func (m *modelTest) discardRows() {
 
 // restoreSnapshot replaces the replica with another that has other rows, and gets a snapshot that is written after later changes.
 func (m *modelTest) restoreSnapshot() {
-	snapshot, err := m.OpenSnapshot()
+	snapshot, err := m.openSnapshot()
 	requireNoError(m.t, err)
 	m.writeRows()
 	var stream bytes.Buffer

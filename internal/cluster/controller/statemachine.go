@@ -22,6 +22,8 @@ const (
 	maxCommandIDCount = 4096
 )
 
+var _ replication.SnapshotStateMachine = (*StateMachine)(nil)
+
 // StateMachine is the controller's replication.StateMachine.
 type StateMachine struct {
 	path    string
@@ -156,14 +158,14 @@ type snapshot struct {
 func (s snapshot) Index() uint64 { return s.index }
 func (s snapshot) Close() error  { return nil }
 
-// OpenSnapshot implements replication.StateMachine.
+// OpenSnapshot implements replication.SnapshotStateMachine.
 func (m *StateMachine) OpenSnapshot() (replication.Snapshot, error) {
 	current, _ := m.getImage()
 	data, err := current.encode()
 	return snapshot{bytes.NewReader(data), current.AppliedIndex}, err
 }
 
-// Restore implements replication.StateMachine.
+// Restore implements replication.SnapshotStateMachine.
 func (m *StateMachine) Restore(reader io.Reader, index uint64) error {
 	data, err := io.ReadAll(reader)
 	if err != nil {

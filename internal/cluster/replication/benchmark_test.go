@@ -1,9 +1,7 @@
 package replication_test
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -29,9 +27,6 @@ func (m *nullMachine) Apply(_ []replication.Command, lastIndex uint64) error {
 	m.applied.Store(lastIndex)
 	return nil
 }
-
-func (m *nullMachine) OpenSnapshot() (replication.Snapshot, error) { return nil, errors.ErrUnsupported }
-func (m *nullMachine) Restore(io.Reader, uint64) error             { return errors.ErrUnsupported }
 
 // startNullCluster starts three nodes on the real disk, and returns each group's leader.
 func startNullCluster(b *testing.B, groupCount int) (*replicationtest.Cluster, []*replication.Group) {

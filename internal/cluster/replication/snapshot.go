@@ -130,15 +130,27 @@ func (h *Host) handleFetchSnapshot(ctx context.Context, request rpc.Request, sen
 		if header, err := g.buildSnapshotHeader(ctx, follower.appliedIndex); err == nil && header.membership.findMember(follower.node) >= 0 {
 			return send(wire.Marshal(header))
 		}
+		machine, err := g.getSnapshotMachine()
+		if err != nil {
+			return err
+		}
 		var snapshot Snapshot
 		if err := g.captureState(func() (err error) {
-			snapshot, err = g.machine.OpenSnapshot()
+			snapshot, err = machine.OpenSnapshot()
 			return err
 		}); err != nil {
 			return err
 		}
 		return errors.Join(g.sendSnapshot(ctx, snapshot, send), snapshot.Close())
 	})
+}
+
+func (g *Group) getSnapshotMachine() (SnapshotStateMachine, error) {
+	machine, hasSnapshots := g.machine.(SnapshotStateMachine)
+	if !hasSnapshots {
+		return nil, failure.New(failure.Refused, "the state machine of group %d has no snapshots", g.id)
+	}
+	return machine, nil
 }
 
 func (g *Group) buildSnapshotHeader(ctx context.Context, index uint64) (*snapshotHeader, error) {

@@ -48,6 +48,10 @@ func (r *replica) stepSnapshot(leader *peer, header *snapshotHeader) {
 
 // restoreSnapshot runs on the applier and fills in header.
 func (g *Group) restoreSnapshot(ctx context.Context, leader *peer, header *snapshotHeader) error {
+	machine, err := g.getSnapshotMachine()
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	reader, writer := io.Pipe()
 	headers, streamEnded := make(chan snapshotHeader, 1), make(chan struct{})
@@ -76,7 +80,7 @@ func (g *Group) restoreSnapshot(ctx context.Context, leader *peer, header *snaps
 	start := time.Now()
 	g.isReceivingSnapshot.Store(true)
 	defer g.isReceivingSnapshot.Store(false)
-	if err := g.machine.Restore(reader, header.id.index); err != nil {
+	if err := machine.Restore(reader, header.id.index); err != nil {
 		select {
 		case <-streamEnded:
 			if streamErr != nil {

@@ -16,7 +16,7 @@ import (
 type wholeSnapshotMachine struct{ mapStateMachine }
 
 type mapStateMachine interface {
-	replication.StateMachine
+	replication.SnapshotStateMachine
 	mapMachine
 }
 

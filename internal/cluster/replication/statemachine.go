@@ -14,8 +14,8 @@ type Command struct {
 	Err    error
 }
 
-// StateMachine is the replicated state of one group. Apply, OpenSnapshot,
-// Restore, Close and Destroy are called by one goroutine at a time.
+// StateMachine is the replicated state of one group. A replica that lacks part of the log needs a
+// SnapshotStateMachine or an IncrementalStateMachine. Apply, Close and Destroy are called by one goroutine at a time.
 // DurableIndex and RequestFlush are called concurrently with them, on the Raft
 // loop, and must not block.
 type StateMachine interface {
@@ -31,17 +31,22 @@ type StateMachine interface {
 	// RequestFlush asks to raise DurableIndex to the applied index, also when
 	// only empty command lists were applied since the last flush.
 	RequestFlush()
+	// Close releases the state machine.
+	Close() error
+	// Destroy is called instead of Close and also deletes the stored state. The
+	// same group may be opened again afterwards.
+	Destroy() error
+}
+
+// SnapshotStateMachine is a StateMachine that is small enough to be sent whole. Its methods are called like Apply.
+type SnapshotStateMachine interface {
+	StateMachine
 	// OpenSnapshot captures the state as of the last Apply. It must be cheap.
 	OpenSnapshot() (Snapshot, error)
 	// Restore replaces the state with the output of Snapshot.WriteTo. It is
 	// atomic across a crash and durable on return. If reader fails, Restore
 	// returns an error and leaves the previous state usable.
 	Restore(reader io.Reader, index uint64) error
-	// Close releases the state machine.
-	Close() error
-	// Destroy is called instead of Close and also deletes the stored state. The
-	// same group may be opened again afterwards.
-	Destroy() error
 }
 
 // SizedStateMachine is a StateMachine whose replicas are placed by size.

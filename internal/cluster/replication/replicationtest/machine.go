@@ -177,12 +177,12 @@ func (s mapSnapshot) WriteTo(writer io.Writer) (int64, error) {
 	return buffer.WriteTo(writer)
 }
 
-// OpenSnapshot implements replication.StateMachine.
+// OpenSnapshot implements replication.SnapshotStateMachine.
 func (m *MapMachine) OpenSnapshot() (replication.Snapshot, error) {
 	return mapSnapshot{m.CopyState()}, nil
 }
 
-// Restore implements replication.StateMachine.
+// Restore implements replication.SnapshotStateMachine.
 func (m *MapMachine) Restore(reader io.Reader, index uint64) error {
 	state := MapState{Values: map[string]string{}}
 	if err := gob.NewDecoder(reader).Decode(&state); err != nil {
