@@ -9,12 +9,12 @@ set -euo pipefail
 source "$(dirname "$0")/postgresql-common.sh"
 
 seconds="${RUN_SECONDS:-3}" warm_up_seconds="${WARM_UP_SECONDS:-1}" idle_client_count="${IDLE_CLIENT_COUNT:-10000}"
-# The proxy's targets are the phases pooled (before `start`), streaming, cutover and rollback.
-targets=" ${TARGETS:-direct pgbouncer pooled streaming cutover rollback} "
+# The proxy's targets are the phases pooled (before `start`), streaming, cutover and rollback. See also measure_handoff.
+targets=" ${TARGETS:-direct pgbouncer pooled streaming handoff cutover rollback} "
 # A case is TRANSACTION:PROTOCOL:CLIENT_COUNT, and optionally :TRANSACTIONS_PER_SECOND. See write_transactions.
 read -d '' -ra cases <<<"${CASES:-read:simple:128 read:extended:128 read:prepared:128 write:extended:128:10000
 	write:prepared:128:10000 read:simple:1 by_id:simple:1 across:simple:1:20}" || true
-row_count=200000 account_count=10000
+row_count=200000 account_count=10000 handoff_rate="${HANDOFF_RATE:-10000}"
 
 mapfile -t cores < <(awk '/^Cpus_allowed_list/ { count = split($2, ranges, ",")
 	for (i = 1; i <= count; i++) { last = split(ranges[i], ends, "-"); for (core = ends[1]; core <= ends[last]; core++) print core } }' /proc/self/status)
@@ -126,11 +126,35 @@ measure() {
 # measure_target TARGET ENDPOINT
 measure_target() {
 	[[ $targets == *" $1 "* ]] || return 0
+	local case result
 	for case in "${cases[@]}"; do
 		if [[ $1 == pgbouncer && $case == *:prepared:* ]] && ((!has_prepared)); then continue; fi
-		results[$case]+="$(printf '\n  %-9s %s' "$1" "$(measure "$2" "$case")")"
-		echo "$case ${results[$case]##*$'\n'}" >&2
+		result="$(measure "$2" "$case")"
+		results[$case]+=$'\n'"  $1 $result"
+		echo "$case $1 $result" >&2
 	done
+}
+
+cut_over() { tablesplit cutover --relax-constraints >/dev/null; }
+
+# measure_handoff cuts over under load. It prints the backends' CPU time from then until 3 s after the handoff, and the
+# longest write, counted from its scheduled start.
+measure_handoff() {
+	local before after load_pid start_time
+	taskset -c "$client_cores" pgbench --no-vacuum --file "$directory/write.sql" --protocol prepared --client 300 \
+		--jobs "$thread_count" --rate "$handoff_rate" --time 17 --log --log-prefix "$directory/latency" \
+		"$(replace_port "$source_url" "${ports[proxy]}")" >/dev/null &
+	load_pid=$!
+	sleep 11
+	before="$(read_cpu_times proxy)" start_time="$(date +%s)"
+	cut_over
+	sleep 3
+	after="$(read_cpu_times proxy)"
+	wait "$load_pid"
+	awk -v times="$before $after" -v start="$start_time" -v rate="$handoff_rate" '$5 >= start && $3 > longest { longest = $3 }
+		END { split(times, time); printf "Cutover at %d writes/s: backends %.1f CPU s, longest write %.0f ms\n", rate,
+			(time[4] - time[2]) / 1e6, longest / 1000 }' "$directory"/latency.*
+	rm "$directory"/latency.*
 }
 
 # measure_idle_clients prints the proxy's resident memory. Each client has run a statement, and then sleeps.
@@ -171,7 +195,7 @@ tablesplit start >/dev/null
 tablesplit wait --until ready >/dev/null 2>&1
 measure_target streaming proxy
 tablesplit wait --until caught-up >/dev/null 2>&1
-tablesplit cutover --relax-constraints >/dev/null
+handoff_result="$(if [[ $targets == *" handoff "* ]]; then measure_handoff; else cut_over; fi)"
 measure_target cutover proxy
 if [[ $targets == *" rollback "* ]]; then
 	tablesplit rollback >/dev/null
@@ -181,4 +205,4 @@ idle_result="$( ((idle_client_count == 0)) || measure_idle_clients)"
 
 echo "Cores: pooler $pooler_core_count, pgbench $thread_count. Transactions/s; CPU µs of pooler/backends; latency µs p50/p99."
 for case in "${cases[@]}"; do echo "$case${results[$case]}"; done
-echo "$idle_result"
+printf '%s\n' "$handoff_result" "$idle_result"
