@@ -212,3 +212,26 @@ func TestParentThatIsInsertedAgainKeepsNoChildOfAnotherShardKey(t *testing.T) {
 	s.assertSQLState(s.source, fmt.Sprintf(reinsert, 4), "23503")
 	s.exec(s.source, fmt.Sprintf(reinsert, 4)+"UPDATE payments SET payer_id = 10 WHERE order_id = 4")
 }
+
+func TestShardRefusesAParentThatIsInsertedAgainWithAnotherShardKey(t *testing.T) {
+	s := newOrderSplit(t, strings.ReplaceAll(storeSetup, "REFERENCES orders ON DELETE CASCADE", "REFERENCES orders"), storeGroup).run()
+	s.moveShards(true, 0)
+	account, neighbor := findAccounts(0)
+	reinsert := fmt.Sprintf("DELETE FROM orders WHERE id = %d; INSERT INTO orders (id, account_id) VALUES (%[1]d, ", account)
+	s.assertSQLState(s.shards[0], fmt.Sprint(reinsert, neighbor, ")"), "23503")
+	s.exec(s.shards[0], fmt.Sprint(reinsert, account, ")"))
+}
+
+func TestReplicaWriteAfterTheFirstCutoverKeepsOneShardKey(t *testing.T) {
+	s := newOrderSplit(t, itemsSetup, itemsGroup)
+	s.addShardKeys()
+	s.install()
+	requireNoError(t, s.total.PrepareCutover(s.ctx, handoff.Request{}))
+	const asReplica = "SET LOCAL session_replication_role = replica; "
+	s.assertSQLState(s.source, asReplica+"UPDATE payments SET order_id = 2 WHERE order_id = 1", "23503")
+	s.exec(s.source, "DELETE FROM payments")
+	s.assertSQLState(s.source, asReplica+"UPDATE items SET order_id = 2, position = NULL WHERE order_id = 1", "23503")
+	s.assertSQLState(s.source, asReplica+"UPDATE orders SET account_id = 2 WHERE id = 1", "23503")
+	s.exec(s.source, asReplica+"UPDATE items SET order_id = 11, position = NULL WHERE order_id = 1")
+	s.assertDerivedKeys(s.source)
+}

@@ -50,8 +50,9 @@ $body$;
 -- another shard key, or NULL. It runs at the commit, when NEW may be outdated, so only the stored rows prove that.
 -- A parent's new shard key first waits for the transactions that are adding children, which hold FOR KEY SHARE.
 -- Above read committed it would not see their rows, and so is refused, unless it replaces a provisional key.
--- The triggers of `prepare` do the rest for a key that fills the shard key.
-CREATE OR REPLACE FUNCTION {meta}.build_key_checks(checked regclass) RETURNS text LANGUAGE sql STABLE AS $body$
+-- The triggers of `prepare` do the rest for a key that fills the shard key, unless is_replica keeps them from firing.
+CREATE OR REPLACE FUNCTION {meta}.build_key_checks(checked regclass, is_replica boolean) RETURNS text
+LANGUAGE sql STABLE AS $body$
   SELECT string_agg(format(template, child_relation, parent_relation, join_condition, child_shard_key, parent_shard_key,
       (SELECT string_agg(format('OLD.%I', column_name), ', ') FROM unnest(child_columns || child_shard_key) column_name),
       (SELECT string_agg(format('NEW.%I', column_name), ', ') FROM unnest(child_columns || child_shard_key) column_name),
@@ -68,7 +69,7 @@ CREATE OR REPLACE FUNCTION {meta}.build_key_checks(checked regclass) RETURNS tex
         IF EXISTS (SELECT FROM (SELECT NEW.*) child JOIN %2$s parent ON %3$s
           WHERE EXISTS (SELECT FROM %1$s child WHERE %3$s AND child.%4$I <> parent.%5$I)) THEN %10$s END IF;
       END IF;
-    END IF;' WHERE child_root = checked AND NOT fills_shard_key
+    END IF;' WHERE child_root = checked AND (is_replica OR NOT fills_shard_key)
     UNION ALL SELECT 'IF OLD.%5$I <> NEW.%5$I AND current_setting(''transaction_isolation'') <> ''read committed''
       AND (%11$s AND current_setting(''tablesplit.has_stale_shard_keys'', true) = ''on'') IS NOT TRUE THEN
       RAISE ''after a cutover, the shard key of a parent can change only under READ COMMITTED'' USING ERRCODE = ''TS003'';
@@ -82,13 +83,13 @@ CREATE OR REPLACE FUNCTION {meta}.build_key_checks(checked regclass) RETURNS tex
           %10$s
         END IF;
       END IF;
-    END IF;' WHERE parent_root = checked AND NOT {is_shard}
+    END IF;' WHERE parent_root = checked
     UNION ALL SELECT 'IF OLD.%5$I <> NEW.%5$I THEN
       PERFORM FROM %2$s parent WHERE (%8$s) = (%9$s) FOR UPDATE;
       IF EXISTS (SELECT FROM %2$s parent JOIN %1$s child ON %3$s WHERE (%8$s) = (%9$s) AND child.%4$I <> parent.%5$I) THEN
         %10$s
       END IF;
-    END IF;' WHERE parent_root = checked AND NOT {is_shard} AND NOT fills_shard_key) templates(template)
+    END IF;' WHERE parent_root = checked AND NOT {is_shard} AND (is_replica OR NOT fills_shard_key)) templates(template)
   WHERE parent_shard_key <> '' AND NOT joins_shard_keys
 $body$;
 
@@ -143,34 +144,46 @@ BEGIN
 END
 $body$;
 
--- Brings the triggers of those rules up to date with a table's definition. It locks the table only to add one.
--- A shard gets them at its cutover, because any trigger before an insert makes COPY write one row at a time.
-CREATE OR REPLACE FUNCTION {meta}.install_table_rules(target regclass) RETURNS void LANGUAGE plpgsql AS $body$
+-- Brings the trigger that runs build_key_checks() up to date. condition is its WHEN clause.
+CREATE OR REPLACE FUNCTION {meta}.install_key_checks(target regclass, is_replica boolean, condition text) RETURNS void
+LANGUAGE plpgsql AS $body$
 DECLARE
-  member record;
-  checks text := {meta}.build_key_checks(target);
-  function_name text;
-  body text;
-  trigger_names name[] := ARRAY(SELECT tgname FROM pg_trigger WHERE tgrelid = target);
-  is_routed text := CASE WHEN {is_shard} THEN 'true' ELSE 'current_setting(''{meta}.routed_key'', true) <> ''''' END;
+  checks text := {meta}.build_key_checks(target, is_replica);
+  body text := format(E'#variable_conflict use_column\nBEGIN %s RETURN NULL; END', checks);
+  suffix text := CASE WHEN is_replica THEN '_replica' ELSE '' END;
+  trigger_name name := 'tablesplit_same_shard_key' || suffix;
+  function_name text := (SELECT '{meta}.check_foreign_keys_' || table_number || suffix FROM {meta}.list_tables()
+    WHERE root = target);
 BEGIN
-  SELECT * INTO STRICT member FROM {meta}.list_tables() WHERE root = target;
-  function_name := '{meta}.check_foreign_keys_' || member.table_number;
-  body := format(E'#variable_conflict use_column\nBEGIN %s RETURN NULL; END', checks);
   IF (SELECT prosrc FROM pg_proc WHERE oid = to_regproc(function_name)) <> body OR to_regproc(function_name) IS NULL
     AND checks IS NOT NULL THEN
     EXECUTE format('CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
       SET search_path = pg_catalog, pg_temp AS %L; GRANT EXECUTE ON FUNCTION %1$s TO PUBLIC', function_name, body);
   END IF;
-  IF checks IS NOT NULL AND 'tablesplit_same_shard_key' <> ALL(trigger_names) THEN
+  IF checks IS NOT NULL AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgname = trigger_name) THEN
     PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE', target);
-    -- A correction by the triggers of `prepare` runs as a replica, and can break the row's other foreign keys.
-    EXECUTE format('CREATE CONSTRAINT TRIGGER tablesplit_same_shard_key AFTER INSERT OR UPDATE %3$s ON %1$s
-      INITIALLY DEFERRED FOR EACH ROW WHEN (current_setting(''session_replication_role'') <> ''replica''
-        OR current_setting(''tablesplit.corrects_shard_keys'', true) = ''on'') EXECUTE FUNCTION %2$s();
-      ALTER TABLE %1$s ENABLE ALWAYS TRIGGER tablesplit_same_shard_key',
-      target, function_name, CASE WHEN NOT {is_shard} THEN 'OR DELETE' END);
+    EXECUTE format('CREATE CONSTRAINT TRIGGER %I AFTER INSERT OR UPDATE OR DELETE ON %s INITIALLY DEFERRED
+      FOR EACH ROW WHEN (%s) EXECUTE FUNCTION %s(); ALTER TABLE %2$s ENABLE %5$s TRIGGER %1$I',
+      trigger_name, target, condition, function_name, CASE WHEN is_replica THEN 'REPLICA' ELSE 'ALWAYS' END);
   END IF;
+END
+$body$;
+
+-- Brings the triggers of those rules up to date with a table's definition. It locks the table only to add one.
+-- A shard gets them at its cutover, because any trigger before an insert makes COPY write one row at a time.
+CREATE OR REPLACE FUNCTION {meta}.install_table_rules(target regclass) RETURNS void LANGUAGE plpgsql AS $body$
+DECLARE
+  member record;
+  trigger_names name[] := ARRAY(SELECT tgname FROM pg_trigger WHERE tgrelid = target);
+  is_routed text := CASE WHEN {is_shard} THEN 'true' ELSE 'current_setting(''{meta}.routed_key'', true) <> ''''' END;
+BEGIN
+  SELECT * INTO STRICT member FROM {meta}.list_tables() WHERE root = target;
+  -- A correction by the triggers of `prepare` runs as a replica, and can break the row's other foreign keys.
+  PERFORM {meta}.install_key_checks(target, false, 'current_setting(''session_replication_role'') <> ''replica''
+    OR current_setting(''tablesplit.corrects_shard_keys'', true) = ''on''');
+  -- A loader or a subscription can write a row whose foreign key holds only until the next cutover.
+  PERFORM {meta}.install_key_checks(target, true, 'current_setting(''tablesplit.writer'', true) IS DISTINCT FROM ''on''
+    AND coalesce(current_setting(''tablesplit.corrects_shard_keys'', true), '''') = ''''');
   IF target IN (SELECT root FROM {meta}.list_key_generators()) AND '!tablesplit_draw_key' <> ALL(trigger_names) THEN
     PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE', target);
     EXECUTE format('CREATE TRIGGER "!tablesplit_draw_key" BEFORE INSERT ON %s FOR EACH ROW WHEN (%s)
@@ -192,7 +205,7 @@ CREATE OR REPLACE FUNCTION {meta}.refresh_rules() RETURNS void LANGUAGE sql AS $
     OR EXISTS (SELECT FROM {meta}.list_tables() JOIN pg_trigger ON tgrelid = root AND tgname = 'tablesplit_same_shard_key')
 $body$;
 
-REVOKE ALL ON FUNCTION {meta}.refresh_rules, {meta}.install_table_rules, {meta}.install_rules,
+REVOKE ALL ON FUNCTION {meta}.refresh_rules, {meta}.install_key_checks, {meta}.install_table_rules, {meta}.install_rules,
   {meta}.record_earlier_key, {meta}.get_provisional_key, {meta}.guard_reference_insert FROM PUBLIC;
 -- guard_reference() runs as the application.
 GRANT EXECUTE ON FUNCTION {meta}.list_foreign_keys, {meta}.list_tables TO PUBLIC;

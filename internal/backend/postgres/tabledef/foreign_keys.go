@@ -82,7 +82,9 @@ func correctDerivedKeys(ctx context.Context, s *meta.Store, connection *pgx.Conn
 	if err := connection.QueryRow(ctx, s.Expand(query)).Scan(&isNeeded); !isNeeded {
 		return err
 	}
+	// This value of corrects_shard_keys queues no check of rules.sql, which would find the next level outdated.
 	const settings = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET LOCAL session_replication_role = replica; " +
+		"SET LOCAL tablesplit.corrects_shard_keys = 'by level'; " +
 		"SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = '200ms'; "
 	for hasCorrected := true; hasCorrected; {
 		hasCorrected = false
