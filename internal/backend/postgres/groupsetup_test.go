@@ -1,6 +1,7 @@
 package postgres_test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -137,4 +138,19 @@ func TestGroupIsInstalledAndRemoved(t *testing.T) {
 	}
 	s.assertQuery(s.shards[0], `SELECT count(*) FROM (SELECT relnamespace FROM pg_class UNION ALL SELECT pronamespace FROM pg_proc)
 		objects(namespace) WHERE namespace::regnamespace::text ~ '^(shard|public|tablesplit)'`, "0")
+}
+
+func TestInstallationNeedsNeitherAnExclusiveLockNorALongDeadline(t *testing.T) {
+	s := newOrderSplit(t, storeSetup, storeGroup)
+	// This transaction stands for the installation of another shard.
+	other := s.begin(s.shards[0], "SELECT pg_advisory_xact_lock_shared(hashtext('tablesplit'), 0)")
+	requireNoError(t, s.cluster.Prepare(s.ctx, s.topology))
+	requireNoError(t, other.Commit(s.ctx))
+	s.assertQuery(s.shards[1], "SELECT count(*) FROM payments", "0")
+
+	// The load of a binding outlasts its callers.
+	expired, cancel := context.WithCancel(s.ctx)
+	cancel()
+	s.openGroup(storeGroup)
+	s.waitUntil(func() error { return s.total.LoadBinding(expired) })
 }

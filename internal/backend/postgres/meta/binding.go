@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
@@ -91,6 +92,7 @@ type binder struct {
 	Binding, MetadataBinding atomic.Pointer[Binding]
 	// omitsMembers leaves only the main table in Binding.Tables.
 	omitsMembers bool
+	loads        singleflight.Group
 }
 
 // ConnectBound is connect for an installed store. It installs the store first if necessary.
@@ -153,32 +155,22 @@ func isTypeRegistered(types *pgtype.Map, oid uint32) bool {
 // GetCachedBinding is bind without checkBinding, so its result may be stale.
 func (b *binder) GetCachedBinding(ctx context.Context, pool *conn.Pool, installs bool) (*Binding, error) {
 	s := b.store
-	if bound := b.Binding.Load(); bound != nil && bound.Schema == s.Options.Schema.GetLatest() {
+	if bound := b.getCurrentBinding(); bound != nil {
 		return bound, nil
 	}
-	var bound *Binding
-	load := func(connection *pgx.Conn) (err error) {
-		bound, err = b.loadBinding(ctx, connection)
-		return err
+	bound, err := b.awaitBinding(ctx, pool)
+	if !installs || !errors.Is(err, ErrNotInstalled) {
+		return bound, err
 	}
-	err := s.Pools.Connect(ctx, pool, load)
-	if installs && errors.Is(err, ErrNotInstalled) {
-		// The row API needs the total table's metadata also without a split.
-		isRowAPI := pool == s.Pools.Application
-		err = s.Hooks.Install(ctx, s.Options.CheckSplit != nil && (!isRowAPI || s.Options.Log != change.TotalLog))
-		if err == nil {
-			err = s.Pools.Connect(ctx, pool, load)
-		} else if state := s.States.NewState(); isRowAPI && failure.Is(err, failure.Superseded) {
-			err = state.CheckRead(&state.Shards[0])
-		}
-	}
-	// A binding that replaces a stale one without DropBinding would run on that one's prepared statements.
+	// The row API needs the total table's metadata also without a split.
+	isRowAPI := pool == s.Pools.Application
+	err = s.Hooks.Install(ctx, s.Options.CheckSplit != nil && (!isRowAPI || s.Options.Log != change.TotalLog))
 	if err == nil {
-		if previous := b.Binding.Swap(bound); previous != nil && !previous.hasFingerprintsOf(bound) {
-			s.Pools.StatementGeneration.Add(1)
-		}
+		return b.awaitBinding(ctx, pool)
+	} else if state := s.States.NewState(); isRowAPI && failure.Is(err, failure.Superseded) {
+		err = state.CheckRead(&state.Shards[0])
 	}
-	return bound, err
+	return nil, err
 }
 
 // ExpireBinding makes the next call read the catalog again, without the old prepared statements. It reports whether there
@@ -237,6 +229,7 @@ func (b *binder) loadMetadataBinding(ctx context.Context, connection *pgx.Conn) 
 	return bound, s.Hooks.Upgrade(ctx, connection)
 }
 
+// loadBinding returns the main table's binding, whose other Tables are still nil.
 func (b *binder) loadBinding(ctx context.Context, connection *pgx.Conn) (*Binding, error) {
 	s := b.store
 	bound, err := b.loadMetadataBinding(ctx, connection)
@@ -264,7 +257,7 @@ func (b *binder) loadBinding(ctx context.Context, connection *pgx.Conn) (*Bindin
 	if b.omitsMembers {
 		bound.Tables = bound.Tables[:1]
 	}
-	return bound, b.loadMembers(ctx, connection, bound)
+	return bound, nil
 }
 
 func (s *Store) NewMismatchError(err error) error {

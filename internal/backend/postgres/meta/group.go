@@ -59,26 +59,25 @@ func (b *Binding) AddMember(number int, mapping *pgtable.Mapping, statements Sta
 	return b.Tables[number]
 }
 
-// loadMembers fills main.Tables.
-func (b *binder) loadMembers(ctx context.Context, connection *pgx.Conn, main *Binding) error {
+// loadMember sets the element of main.Tables with the given number.
+func (b *binder) loadMember(ctx context.Context, connection *pgx.Conn, main *Binding, number int) error {
 	s := b.store
-	for number := 1; number < len(main.Tables); number++ {
-		var fingerprint string
-		if err := connection.QueryRow(ctx, b.buildFingerprintQuery(s.Group.Tables[number].Name)).Scan(&fingerprint); err != nil {
-			return err
-		}
-		mapping, err := s.Catalog.LoadMemberMapping(ctx, connection, number)
-		if err != nil {
-			return err
-		}
-		mapping.FormatFunction = main.FormatFunction
-		member := main.AddMember(number, mapping, b.BuildStatements(mapping))
-		member.fingerprint = fingerprint
-		if member.ScalarChecks, err = member.ListScalarChecks(ctx, connection); err != nil {
-			return err
-		}
+	// One statement serves all members, because planning it costs more than running it.
+	query := s.Expand("SELECT " + fingerprintColumn + " FROM {meta}.store, CAST(to_regclass($1) AS oid) AS table_oid")
+	name := pgtable.Quote(s.Options.SchemaName, s.Group.Tables[number].Name)
+	var fingerprint string
+	if err := connection.QueryRow(ctx, query, name).Scan(&fingerprint); err != nil {
+		return err
 	}
-	return nil
+	mapping, err := s.Catalog.LoadMemberMapping(ctx, connection, number)
+	if err != nil {
+		return err
+	}
+	mapping.FormatFunction = main.FormatFunction
+	member := main.AddMember(number, mapping, b.BuildStatements(mapping))
+	member.fingerprint = fingerprint
+	member.ScalarChecks, err = member.ListScalarChecks(ctx, connection)
+	return err
 }
 
 // hasFingerprintsOf reports whether b and other describe the same definitions of all tables.

@@ -45,9 +45,12 @@ type storeCheck struct {
 	// isPreflight allows the steps that scan tables or only advise, which an installation leaves out.
 	isPreflight bool
 	// followsSibling means that an earlier shard of the database stands for this one in the rehearsal, unless this one's
-	// schema exists. The rehearsals of a database run one at a time, and that of a group is long.
+	// schema exists. The rehearsals of a database run one at a time, and would repeat one result.
 	followsSibling bool
-	problems       []catalog.Problem
+	// hasSkippedRehearsal is the outcome of followsSibling. rehearsalProblems are those of problems that a rehearsal found.
+	hasSkippedRehearsal bool
+	rehearsalProblems   []catalog.Problem
+	problems            []catalog.Problem
 }
 
 func (c *storeCheck) addBlocking(message, fix string) {
@@ -200,6 +203,7 @@ func (c *storeCheck) rehearse(ctx context.Context, connection *pgx.Conn, tableNa
 		var hasSchema bool
 		const query = "SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = $1)"
 		if err := connection.QueryRow(ctx, query, s.Options.SchemaName).Scan(&hasSchema); !hasSchema {
+			c.hasSkippedRehearsal = true
 			return err
 		}
 	}
@@ -218,5 +222,6 @@ func (c *storeCheck) rehearse(ctx context.Context, connection *pgx.Conn, tableNa
 	if loadSample != nil {
 		c.estimate.loadDuration = rehearsal.LoadDuration
 	}
-	return c.addAll(catalog.ConvertDifferences(rehearsal.Differences), err)
+	c.rehearsalProblems = catalog.ConvertDifferences(rehearsal.Differences)
+	return c.addAll(c.rehearsalProblems, err)
 }

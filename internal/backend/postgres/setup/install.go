@@ -73,9 +73,11 @@ func (in *StoreInstaller) install(ctx context.Context, needsSplit bool) error {
 			return err
 		}
 	}
-	createTable, err := tabledef.TableDefinition{Store: s}.PlanCreation(ctx)
-	if err != nil {
-		return err
+	var tables *pgddl.Installer // It is nil for the source, whose tables exist.
+	if s.Options.Log != change.TotalLog {
+		if tables, err = (tabledef.TableDefinition{Store: s}).PlanCreation(ctx); err != nil {
+			return err
+		}
 	}
 	var needsConfirmation bool
 	var sinkCursor uint64
@@ -88,7 +90,7 @@ func (in *StoreInstaller) install(ctx context.Context, needsSplit bool) error {
 		return err
 	}
 	err = s.Pools.Connect(ctx, s.Pools.Application, func(connection *pgx.Conn) error {
-		if _, err := connection.Exec(ctx, pgddl.BeginInstallation); err != nil {
+		if err := beginInstallation(ctx, connection, tables); err != nil {
 			return err
 		}
 		if isInstalled, err := s.Catalog.IsInstalled(ctx, connection); isInstalled || err != nil {
@@ -99,8 +101,10 @@ func (in *StoreInstaller) install(ctx context.Context, needsSplit bool) error {
 				return err
 			}
 		}
-		if err := createTable(connection); err != nil {
-			return err
+		if tables != nil {
+			if err := tables.CreateTable(ctx); err != nil {
+				return err
+			}
 		}
 		if err := in.installMetadata(ctx, connection); err != nil {
 			return err
@@ -137,6 +141,16 @@ func (in *StoreInstaller) install(ctx context.Context, needsSplit bool) error {
 		return err
 	}
 	return seqrange.CompleteInstallation(ctx, s)
+}
+
+// beginInstallation starts a transaction on connection, which tables then uses unless it is nil.
+func beginInstallation(ctx context.Context, connection *pgx.Conn, tables *pgddl.Installer) error {
+	if tables == nil {
+		_, err := connection.Exec(ctx, pgddl.BeginInstallation)
+		return err
+	}
+	tables.Connection = connection
+	return tables.BeginCreation(ctx)
 }
 
 // hasShardWithHandoff reports whether a total table that is not installed comes from a backup that predates the split.

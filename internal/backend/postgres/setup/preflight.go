@@ -69,10 +69,10 @@ func runPreflight(ctx context.Context, c *meta.Cluster, estimate *durationEstima
 	}
 	problems, capacities := make([][]catalog.Problem, len(c.Stores)), make([]serverCapacity, len(c.Stores))
 	blueprintErrs := make([]error, len(c.Stores))
+	checks := make([]storeCheck, len(c.Stores))
 	_ = meta.ForEachStore(c.Stores, func(index int, store *meta.Store) error {
-		check := storeCheck{store: store, isPreflight: true}
-		check.followsSibling = store.Group.HasMembers() && store.Options.Log > 0 &&
-			slices.ContainsFunc(c.Shards[:store.Options.Log], func(other *meta.Store) bool { return other.Options.URL == store.Options.URL })
+		checks[index] = storeCheck{store: store, isPreflight: true, followsSibling: store.FirstInDatabase != store}
+		check := &checks[index]
 		if store.Options.Log != change.TotalLog {
 			check.blueprint, blueprintErrs[index] = blueprintReaders[store.HasLog()]()
 		}
@@ -94,6 +94,10 @@ func runPreflight(ctx context.Context, c *meta.Cluster, estimate *durationEstima
 	})
 	var all catalog.ProblemList
 	for index, store := range c.Stores {
+		if checks[index].hasSkippedRehearsal {
+			sibling := &checks[slices.Index(c.Stores, store.FirstInDatabase)]
+			problems[index] = append(problems[index], sibling.rehearsalProblems...)
+		}
 		problems[index] = slices.Concat(problems[index], checkAliases(c.Stores, capacities, index), checkColumnNames(store))
 	}
 	for index, capacityProblems := range checkCapacities(c, capacities) {

@@ -67,12 +67,9 @@ func (d TableDefinition) PrepareCutover(ctx context.Context, connection *pgx.Con
 	return err
 }
 
-// PlanCreation reads from the source what the table needs. The result creates it within pgddl.BeginInstallation.
-func (d TableDefinition) PlanCreation(ctx context.Context) (create func(*pgx.Conn) error, err error) {
+// PlanCreation reads from the source what the table of a shard or a combined copy needs. The result lacks its Connection.
+func (d TableDefinition) PlanCreation(ctx context.Context) (*pgddl.Installer, error) {
 	s, source := d.Store, d.Store.Options.Source
-	if s.Options.Log == change.TotalLog {
-		return func(*pgx.Conn) error { return nil }, nil
-	}
 	if source != nil && s.HasLog() {
 		// Its installation sets the limits of its sequences, from which the shard's ranges follow.
 		if _, err := source.Binder.Bind(ctx, source.Pools.Sink, true); err != nil {
@@ -87,13 +84,8 @@ func (d TableDefinition) PlanCreation(ctx context.Context) (create func(*pgx.Con
 		return nil, err
 	}
 	installer := d.NewInstaller(blueprint, nil)
-	if installer.SequenceRanges, err = seqrange.PlanSequenceRanges(ctx, s, blueprint.Sequences); err != nil {
-		return nil, err
-	}
-	return func(connection *pgx.Conn) error {
-		installer.Connection = connection
-		return installer.CreateTable(ctx)
-	}, nil
+	installer.SequenceRanges, err = seqrange.PlanSequenceRanges(ctx, s, blueprint.Sequences)
+	return installer, err
 }
 
 // Synchronize gives the table the source's indexes, triggers, policies and grants, and whatever the source has gained

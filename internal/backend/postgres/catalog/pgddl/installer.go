@@ -62,7 +62,7 @@ func (i *Installer) resolveSchema(text string) string {
 
 func (i *Installer) isInTransaction() bool { return i.Connection.PgConn().TxStatus() != 'I' }
 
-// CreateTable creates every table with the objects of PhaseTable. The caller has run BeginInstallation.
+// CreateTable creates every table with the objects of PhaseTable. The caller has run BeginCreation.
 func (i *Installer) CreateTable(ctx context.Context) error {
 	if _, err := i.createTables(ctx); err != nil {
 		return err

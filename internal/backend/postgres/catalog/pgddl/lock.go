@@ -2,29 +2,76 @@ package pgddl
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 )
 
-// BeginInstallation starts a transaction in which an Installer may create objects.
-// The tables of one database share types and functions, so all of them take the same lock.
-const BeginInstallation = `BEGIN; SET LOCAL idle_in_transaction_session_timeout = '5s';
-	SET LOCAL check_function_bodies = off; SET LOCAL lock_timeout = '1min';
-	SELECT pg_advisory_xact_lock(hashtext('tablesplit'), 0); SET LOCAL lock_timeout TO DEFAULT`
+const (
+	beginInstallation = `BEGIN; SET LOCAL idle_in_transaction_session_timeout = '5s';
+		SET LOCAL check_function_bodies = off; SET LOCAL lock_timeout = '1min'; `
+	resetLockTimeout = "; SET LOCAL lock_timeout TO DEFAULT"
 
-// beginPhase is BeginInstallation for Apply. The shards of a database end their loads together, and for a group each
-// phase is long. So one that changes only its own schema shares the lock, which still excludes a migration or an abort.
+	// BeginInstallation starts a transaction in which an Installer may create objects.
+	// The tables of one database share types and functions, so all of them take the same lock.
+	BeginInstallation = beginInstallation + "SELECT pg_advisory_xact_lock(hashtext('tablesplit'), 0)" + resetLockTimeout
+
+	// A transaction keeps a lock on each object that it creates. Those of a database together take about lockBudget, which
+	// is half of what a server with the default settings has.
+	lockBudget, metadataLockCount, locksPerTable = 3200, 200, 8
+	maxLaneCount                                 = 12
+)
+
+// beginInSchema is BeginInstallation for a transaction that changes nothing outside the Installer's schema and its own
+// metadata. It shares the lock, which still excludes a migration or an abort. It runs beside the transactions of other
+// schemas, one in each lane.
+func (i *Installer) beginInSchema(ctx context.Context) error {
+	lockCount := metadataLockCount + locksPerTable*len(i.Blueprint.Group) + 2*len(i.Blueprint.tableObjects)
+	const locks = `SELECT pg_advisory_xact_lock(hashtext('tablesplit schema'), hashtext(%[1]s));
+		SELECT pg_advisory_xact_lock(hashtext('tablesplit lane'), abs(hashtext(%[1]s) %% %[2]d));
+		SELECT pg_advisory_xact_lock_shared(hashtext('tablesplit'), 0)`
+	laneCount := max(1, min(lockBudget/lockCount, maxLaneCount))
+	_, err := i.Connection.Exec(ctx,
+		beginInstallation+fmt.Sprintf(locks, pgtable.QuoteLiteral(i.SchemaName), laneCount)+resetLockTimeout)
+	return err
+}
+
+// BeginCreation starts the transaction of CreateTable. Only the first shard of a database creates the objects that all
+// of them use, so the others install concurrently.
+func (i *Installer) BeginCreation(ctx context.Context) error {
+	if err := i.beginInSchema(ctx); err != nil {
+		return err
+	}
+	// Under the shared lock, nothing changes those objects.
+	if isLacking, err := i.lacksSharedObject(ctx, PhaseTable); !isLacking || err != nil {
+		return err
+	}
+	_, err := i.Connection.Exec(ctx, "ROLLBACK; "+BeginInstallation)
+	return err
+}
+
+// beginPhase starts the transaction of Apply.
 func (i *Installer) beginPhase(ctx context.Context, phase Phase) error {
-	statements := BeginInstallation
-	if len(i.Blueprint.Group) > 1 && phase != PhaseCutover {
+	if phase != PhaseCutover {
 		if changesShared, err := i.mayChangeSharedObjects(ctx); err != nil {
 			return err
 		} else if !changesShared {
-			statements = strings.Replace(statements, "pg_advisory_xact_lock(", "pg_advisory_xact_lock_shared(", 1)
+			return i.beginInSchema(ctx)
 		}
 	}
-	_, err := i.Connection.Exec(ctx, statements)
+	_, err := i.Connection.Exec(ctx, BeginInstallation)
 	return err
+}
+
+// lacksSharedObject reports whether one of phases would create or replace an object outside the Installer's schema.
+func (i *Installer) lacksSharedObject(ctx context.Context, phases ...Phase) (bool, error) {
+	shared, err := i.readSharedObjects(ctx)
+	return slices.ContainsFunc(findMismatches(i.Blueprint.sharedObjects, shared), func(m mismatch) bool {
+		return slices.Contains(phases, m.getSubject().Phase) &&
+			(m.actual != nil || !strings.Contains(m.expected.Address, schemaPlaceholder))
+	}), err
 }
 
 // mayChangeSharedObjects reports whether Apply may change anything that other schemas of the database use too.
@@ -35,10 +82,7 @@ func (i *Installer) mayChangeSharedObjects(ctx context.Context) (bool, error) {
 	if err != nil || hasReplacedRoutine || len(i.Blueprint.RevokedGrants) > 0 {
 		return true, err
 	}
-	shared, err := i.readSharedObjects(ctx)
-	if err != nil || slices.ContainsFunc(findMismatches(i.Blueprint.sharedObjects, shared), func(m mismatch) bool {
-		return m.getSubject().Phase != PhaseCutover && (m.actual != nil || !strings.Contains(m.expected.Address, schemaPlaceholder))
-	}) {
+	if isLacking, err := i.lacksSharedObject(ctx, PhaseTable, PhaseIndexes, PhaseAccess); isLacking || err != nil {
 		return true, err
 	}
 	_, states, err := i.readPrivilegeStates(ctx)
