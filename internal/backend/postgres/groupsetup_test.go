@@ -141,7 +141,10 @@ func TestGroupIsInstalledAndRemoved(t *testing.T) {
 }
 
 func TestInstallationNeedsNeitherAnExclusiveLockNorALongDeadline(t *testing.T) {
-	s := newOrderSplit(t, storeSetup, storeGroup)
+	const group = storeGroup + " notes:account_id"
+	// The rehearsal's range of the unused sequence is no problem.
+	s := newOrderSplit(t, storeSetup+"CREATE TABLE notes (id serial PRIMARY KEY, account_id int NOT NULL)", group)
+	s.assertFailures(s.cluster)
 	// This transaction stands for the installation of another shard.
 	other := s.begin(s.shards[0], "SELECT pg_advisory_xact_lock_shared(hashtext('tablesplit'), 0)")
 	requireNoError(t, s.cluster.Prepare(s.ctx, s.topology))
@@ -151,6 +154,6 @@ func TestInstallationNeedsNeitherAnExclusiveLockNorALongDeadline(t *testing.T) {
 	// The load of a binding outlasts its callers.
 	expired, cancel := context.WithCancel(s.ctx)
 	cancel()
-	s.openGroup(storeGroup)
+	s.openGroup(group)
 	s.waitUntil(func() error { return s.total.LoadBinding(expired) })
 }

@@ -143,7 +143,7 @@ func (i *Installer) Compare(ctx context.Context, isLoaded bool) ([]Difference, e
 			differences = append(differences, mismatch.describe())
 		}
 	}
-	if isLoaded {
+	if isLoaded && !i.isRehearsal {
 		sequences, err := i.compareSequences(ctx)
 		if err != nil {
 			return nil, err
@@ -246,6 +246,7 @@ func (i *Installer) Rehearse(ctx context.Context, loadSample func() error) (rehe
 		_, rollbackErr := i.Connection.Exec(ctx, "ROLLBACK")
 		err = cmp.Or(err, rollbackErr)
 	}()
+	i.isRehearsal = true
 	isCreated, err := i.createTables(ctx)
 	if err != nil {
 		return rehearsal, err

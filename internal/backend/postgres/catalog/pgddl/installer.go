@@ -24,7 +24,9 @@ type Installer struct {
 	// KeepsPartitions is set on a write side, where dropping a partition would lose rows.
 	KeepsPartitions bool
 
-	refusals []refusal
+	// isRehearsal means that SequenceRanges is arbitrary, because the source has no limits yet.
+	isRehearsal bool
+	refusals    []refusal
 }
 
 // refusal is an object that the server did not create.
