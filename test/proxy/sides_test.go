@@ -84,10 +84,15 @@ func TestTransactionsOnDifferentSides(t *testing.T) {
 		client.run("INSERT INTO secrets VALUES ({a}, {b}) => 23505", "INSERT INTO secrets VALUES (99, {b}) => INSERT 0 1")
 	})
 	runCase("an assigned or computed id does not repeat", func(client, _ sqlClient) {
-		client.run("UPDATE secrets SET id = {a} WHERE account_id = {b} => TS005",
-			"INSERT INTO shipments (id, account_id) VALUES ({a} + 0, {b}) => TS005",
+		client.run("INSERT INTO shipments (id, account_id) VALUES ({a} + 0, {b}) => TS005",
 			"UPDATE shipments SET id = 60 WHERE id = {b} + 36 AND account_id = {b} => UPDATE 1",
 			"UPDATE shipments SET id = 60 WHERE id = {a} + 36 AND account_id = {a} => TS005")
+	})
+	runCase("an update that keeps its id does not wait for the total table", func(client, _ sqlClient) {
+		c.runCommand("pause", "total")
+		defer c.runCommand("resume", "total")
+		client.run("UPDATE shipments SET weight = 0 WHERE account_id = {a}",
+			"UPDATE shipments SET id = {a}, weight = 0 WHERE id = {a} AND account_id = {a} => UPDATE 1")
 	})
 	runCase("ON CONFLICT sees a computed value in any shard", func(client, _ sqlClient) {
 		for account := range accountCount {

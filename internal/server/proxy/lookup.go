@@ -176,15 +176,21 @@ func (s *session) tryHints(found *subject, d decider, lookup *route.RowLookup, h
 	return untried, errMiss
 }
 
+// countRows returns the most rows that a lookup can match in one shard.
+func countRows(lookup *route.RowLookup) int {
+	rowCount := 1
+	for _, values := range lookup.Values {
+		rowCount *= len(slices.Compact(slices.Sorted(slices.Values(values))))
+	}
+	return rowCount
+}
+
 // locateRows returns the shards that have a lookup's rows. isConfirmed is false if the statement had better read the
 // total table itself.
 func (s *session) locateRows(
 	plan *route.Plan, d decider, lookup *route.RowLookup, hints []int, isUnique bool,
 ) (shards []int, isConfirmed bool, err error) {
-	rowCount := 1
-	for _, values := range lookup.Values {
-		rowCount *= len(slices.Compact(slices.Sorted(slices.Values(values))))
-	}
+	rowCount := countRows(lookup)
 	// verify reports whether a shard's write side has a row for each value, all in that shard.
 	verify := func(shard int) (bool, error) {
 		writeSide := d.getWriteSide(shard)

@@ -60,6 +60,12 @@ func (s *session) requireUniqueValues(found *subject, chosen destination) error 
 	if !found.plan.WritesUniqueValues() || len(written) == 0 {
 		return nil
 	}
+	if len(found.plan.InsertedTables) == 0 && !chosen.awaitsTotal {
+		// An ORM can assign every column of a row its present value.
+		if hasValues, err := s.hasValues(chosen, written); hasValues || err != nil {
+			return err
+		}
+	}
 	// A held row of the table does not matter, since the total table has another with its unique value.
 	anyRow := &route.Plan{Kind: route.Source}
 	if chosen.awaitsTotal {
@@ -94,6 +100,17 @@ func (s *session) requireUniqueValues(found *subject, chosen destination) error 
 		}
 	}
 	return nil
+}
+
+// hasValues reports whether the chosen shard has a row for each value, which no other shard then has.
+func (s *session) hasValues(chosen destination, lookups []route.RowLookup) (bool, error) {
+	for index := range lookups {
+		shards, rowCount, err := s.queryShards(destination{side: chosen.side, shards: chosen.shards}, &lookups[index])
+		if err != nil || rowCount < countRows(&lookups[index]) || !slices.Equal(shards, chosen.shards) {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // listValueLocks returns the sorted lock keys of a lookup's values, or none if it has over maxCount.
