@@ -23,6 +23,8 @@ writes_per_script=5
 
 # shellcheck source=scripts/postgresql-common.sh
 source "$(dirname "$0")/postgresql-common.sh"
+# Native replication needs a database per shard, and tablesplit has one with SHARD_LAYOUT=databases.
+[ "$system" == native ] || shard_layout="${SHARD_LAYOUT:-schemas}"
 
 # run_on_shards FUNCTION calls FUNCTION SHARD URL for all shards at once.
 run_on_shards() {

@@ -3,6 +3,8 @@
 shopt -s inherit_errexit
 
 shard_count=64
+# shard_layout is databases or schemas.
+shard_layout=databases
 directory="$(mktemp -d)"
 background_pids=()
 # PostgreSQL and PgBouncer refuse to run as root.
@@ -35,12 +37,16 @@ wait_for_condition() {
 
 # start_cluster passes its arguments to `cluster up`, and sets source_url and shard_urls.
 start_cluster() {
-	tablesplit cluster up --dir "$directory" --store postgresql --shard-databases --shards "$shard_count" "$@" >/dev/null
+	[ "$shard_layout" == schemas ] || set -- --shard-databases "$@"
+	tablesplit cluster up --dir "$directory" --store postgresql --shards "$shard_count" "$@" >/dev/null
 	export TABLESPLIT_CONFIG="$directory/cluster.yaml" PGPASSWORD
 	PGPASSWORD="$(cat "$directory/postgresql-0.password")"
 	mapfile -t urls < <(grep -o 'postgresql://.*' "$TABLESPLIT_CONFIG")
 	source_url="${urls[0]}"
 	shard_urls=("${urls[@]:1}")
+	for shard in "${!shard_urls[@]}"; do
+		[ "$shard_layout" != schemas ] || shard_urls[shard]+="&options=-csearch_path%3Dshard_$shard"
+	done
 }
 
 create_indexes() {

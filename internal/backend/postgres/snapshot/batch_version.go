@@ -2,30 +2,25 @@ package snapshot
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
-// versionPrefixBytes is the length of what precedes an ordinary COPY row in the data of a query with batch versions:
-// the field count, and the first field's length, epoch and position. That field ends with the count of the other fields.
-const versionPrefixBytes = 2 + 4 + 8 + 8
-
-// buildScanQuery returns the query for keyRange. For the export of a sink, it also makes writer set v.batchVersion
-// before it passes on each row.
-func (v *view) buildScanQuery(keyRange change.KeyRange, writer *copyWriter) string {
-	query := v.BuildScanQuery(keyRange.Start, keyRange.End)
+// buildSelectList returns the select list of a scan whose data goes to writer. For the export of a sink, it also makes
+// writer set v.batchVersion before it passes on each row.
+func (v *view) buildSelectList(writer *copyWriter) string {
+	if v.hashes != nil {
+		return v.hashes.buildSelectList(v, writer)
+	}
 	isSink := func(snapshot change.Snapshot) bool { return !v.state.Owns(v.state.FindShard(snapshot.Shard)) }
 	if v.purpose != readForExport || !v.store.HasLog() || !slices.ContainsFunc(v.snapshots, isSink) {
-		return query
+		return v.BuildSelectList()
 	}
-	writer.prefixBytes, writer.receivePrefix = versionPrefixBytes, func(prefix []byte) {
+	return writer.prependField(v.BuildBatchVersionField(), v.BuildSelectList(), func(prefix []byte) error {
 		v.batchVersion = change.Version{
-			Epoch: uint32(binary.BigEndian.Uint64(prefix[6:])), Position: binary.BigEndian.Uint64(prefix[14:]),
+			Epoch: uint32(binary.BigEndian.Uint64(prefix)), Position: binary.BigEndian.Uint64(prefix[8:]),
 		}
-	}
-	return fmt.Sprintf("SELECT %s || int2send(%d::int2), %s",
-		v.BuildBatchVersionField(), len(v.ColumnNames), strings.TrimPrefix(query, "SELECT "))
+		return nil
+	})
 }

@@ -186,7 +186,7 @@ func (r *ViewReader) ScanReceipts(ctx context.Context, shards []int, receive fun
 type primary struct {
 	store *meta.Store
 	views *ViewReader
-	// usesStoredHashes adds the storedHashes to the fingerprints.
+	// usesStoredHashes takes the fingerprints' hashes from storedHashes.
 	usesStoredHashes bool
 }
 
@@ -213,20 +213,19 @@ func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emi
 		return change.ComparisonResult{}, err
 	}
 	differ := change.NewDiffer(comparison, emit)
+	latest := p.store.Options.Schema.GetLatest()
 	var projection []byte
-	var hashes storedHashes
-	add := func(row *change.Row) error {
+	var hashes *storedHashes
+	add := func(row *change.Row) (err error) {
 		if row.Deleted || !differ.Includes(row.Shard) {
 			return nil
 		}
-		fingerprint := change.Fingerprint{Shard: row.Shard, Key: row.Key, Version: row.Version, Hash: change.HashRow(row.Key, row.Value)}
-		storedHash, err := hashes.takeHash(p.store, row.Key)
-		if err != nil {
+		fingerprint := change.Fingerprint{Shard: row.Shard, Key: row.Key, Version: row.Version}
+		if fingerprint.Hash, err = hashes.takeHash(row); err != nil {
 			return err
 		}
-		fingerprint.Hash ^= storedHash
 		if comparison.WithProjection && p.store.Group.FindTable(row.Key) == 0 {
-			projection = p.store.Options.Schema.GetLatest().AppendProjection(projection[:0], row.Value)
+			projection = latest.AppendProjection(projection[:0], row.Value)
 			fingerprint.ProjectedHash = change.HashRow(row.Key, projection)
 		}
 		return differ.Add(fingerprint)
@@ -244,9 +243,10 @@ func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emi
 		}
 		var err error
 		if p.usesStoredHashes {
-			if hashes, err = readStoredHashes(ctx, v, comparison); err != nil {
+			if hashes, err = openStoredHashes(ctx, v, comparison, latest); err != nil {
 				return err
 			}
+			v.hashes = hashes
 		}
 		if len(comparison.Keys) == 0 {
 			return v.visitRange(ctx, comparison.Range, add)
@@ -258,7 +258,7 @@ func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emi
 		return err
 	})
 	if err == nil {
-		err = hashes.requireAllTaken(p.store)
+		err = hashes.requireAllTaken()
 	}
 	if err != nil {
 		return change.ComparisonResult{}, err

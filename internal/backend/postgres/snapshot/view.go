@@ -39,6 +39,8 @@ type view struct {
 	usesKeyDirectory bool
 	// batchVersion is that of the row which the export of a sink is visiting, or zero.
 	batchVersion change.Version
+	// hashes, unless nil, makes a scan return the server's hashes, and only the columns that their comparison needs.
+	hashes *storedHashes
 }
 
 // readPurpose says what a read needs besides the rows.
@@ -386,8 +388,8 @@ func (v *view) scanRows(ctx context.Context, keyRange change.KeyRange, receive f
 		return v.keys.visitRows(ctx, v, keyRange, receive)
 	}
 	writer := &copyWriter{codec: v.NewCodec(), receive: receive}
-	query := "COPY (" + v.buildScanQuery(keyRange, writer) + ") TO STDOUT (FORMAT binary)"
-	if _, err := v.connection.PgConn().CopyTo(ctx, writer, query); err != nil {
+	query := v.BuildScanQuery(v.buildSelectList(writer), keyRange.Start, keyRange.End)
+	if _, err := v.connection.PgConn().CopyTo(ctx, writer, "COPY ("+query+") TO STDOUT (FORMAT binary)"); err != nil {
 		return err
 	}
 	if !writer.isComplete() {

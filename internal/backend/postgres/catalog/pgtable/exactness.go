@@ -78,10 +78,22 @@ func (c *Column) buildRoundTripComparison(recordFunction string) string {
 		recordFunction, Quote(c.Name), c.BaseType)
 }
 
-// BuildStoredHash returns SQL for 8 bytes that the server computes from the stored columns of a row, without a Codec.
+// StoredHashBytes is the length of the result of BuildStoredHash.
+const StoredHashBytes = 8
+
+// hashedTypes has, for each type whose binary format is as canonical as its text and cheaper, the type that is hashed.
+// A widening leaves that type the same.
+var hashedTypes = map[uint32]string{
+	pgtype.Int2OID: "int8", pgtype.Int4OID: "int8", pgtype.Int8OID: "int8", pgtype.BoolOID: "bool",
+	pgtype.TextOID: "text", pgtype.VarcharOID: "text", pgtype.ByteaOID: "bytea", pgtype.UUIDOID: "uuid",
+	pgtype.DateOID: "date", pgtype.TimestampOID: "timestamp", pgtype.TimestamptzOID: "timestamptz",
+	pgtype.JSONOID: "json", pgtype.JSONBOID: "jsonb",
+}
+
+// BuildStoredHash returns SQL for a hash that the server computes from the stored columns of a row, without a Codec.
 // Its session must have TextSettings. The result is the same in every table of a split that has the same row.
 func (m *Mapping) BuildStoredHash() string {
-	var items []string
+	var binaryItems, textItems []string
 	roundTrips := []string{"true"}
 	for _, check := range m.Table.ListRoundTripChecks(m.Schema.Definition().PrimaryKey) {
 		roundTrips = append(roundTrips, check.Condition)
@@ -91,12 +103,21 @@ func (m *Mapping) BuildStoredHash() string {
 		if column.Generated != "s" && !slices.Contains(m.ColumnNames, column.Name) {
 			continue
 		}
-		if items = append(items, Quote(column.Name)); column.HasExtensionEquality && column.Generated == "" {
+		if hashedType, isBinary := hashedTypes[column.BaseOID]; isBinary {
+			binaryItems = append(binaryItems, Quote(column.Name)+"::pg_catalog."+hashedType)
+		} else {
+			textItems = append(textItems, Quote(column.Name))
+		}
+		if column.HasExtensionEquality && column.Generated == "" {
 			roundTrips = append(roundTrips, column.buildRoundTripComparison("record_eq"))
 		}
 	}
-	return fmt.Sprintf("substr(sha256(convert_to(ROW(%s, (%s) IS NOT FALSE)::text, 'UTF8')), 1, 8)",
-		strings.Join(items, ", "), strings.Join(roundTrips, " AND "))
+	if len(textItems) > 0 {
+		binaryItems = append(binaryItems, "ROW("+strings.Join(textItems, ", ")+")::text")
+	}
+	// record_send converts text to the client's encoding, which is UTF-8.
+	return fmt.Sprintf("substr(sha256(record_send(ROW(%s, (%s) IS NOT FALSE))), 1, %d)",
+		strings.Join(binaryItems, ", "), strings.Join(roundTrips, " AND "), StoredHashBytes)
 }
 
 // BuildLookupCheck returns the condition that a lookup by its encoded key finds the row named stored.

@@ -190,6 +190,10 @@ func buildTextExpression(formatFunction, value string) string {
 
 // buildSelectList returns the fields that Codec.AppendRow takes, with prefix before each column's name.
 func (m *Mapping) buildSelectList(prefix, formatFunction string) string {
+	return strings.Join(m.listSelectItems(prefix, formatFunction), ", ")
+}
+
+func (m *Mapping) listSelectItems(prefix, formatFunction string) []string {
 	items := make([]string, len(m.codecs))
 	for i, codec := range m.codecs {
 		items[i] = prefix + Quote(codec.Name)
@@ -199,7 +203,7 @@ func (m *Mapping) buildSelectList(prefix, formatFunction string) string {
 			items[i] = buildTextExpression(formatFunction, items[i])
 		}
 	}
-	return strings.Join(items, ", ")
+	return items
 }
 
 // BuildRecordExpression returns SQL for the argument of Codec.AppendRecord, from the row variable with the given name.

@@ -58,15 +58,26 @@ func buildOrderList(columns []keyColumn) string {
 	return strings.Join(expressions, ", ")
 }
 
-// BuildScanQuery returns a query for the fields of Codec.AppendRow, of at least the keys from start through end,
-// in key order. Its session must have TextSettings.
-func (m *Mapping) BuildScanQuery(start, end []byte) string {
+// BuildScanQuery returns a query for selectList, of at least the keys from start through end, in key order.
+// The table has no alias. The query's session must have TextSettings.
+func (m *Mapping) BuildScanQuery(selectList string, start, end []byte) string {
 	return fmt.Sprintf("SELECT %s FROM %s WHERE %s ORDER BY %s",
-		m.BuildSelectList(), m.Table.QuotedName(), m.BuildRangeCondition(start, end), m.BuildScanOrder())
+		selectList, m.Table.QuotedName(), m.BuildRangeCondition(start, end), m.BuildScanOrder())
 }
 
-// BuildSelectList returns the select list of BuildScanQuery.
+// BuildSelectList returns the fields of Codec.AppendRow.
 func (m *Mapping) BuildSelectList() string { return m.buildSelectList("", "") }
+
+// BuildPartialSelectList is BuildSelectList with NULL for each column outside the key whose index isSelected rejects.
+func (m *Mapping) BuildPartialSelectList(isSelected func(index int) bool) string {
+	items := m.listSelectItems("", "")
+	for index, name := range m.ColumnNames {
+		if !m.Schema.IsKeyColumn(index) && !isSelected(index) {
+			items[index] = "NULL::bool AS " + Quote(name)
+		}
+	}
+	return strings.Join(items, ", ")
+}
 
 // BuildScanOrder returns the primary key's columns as expressions that sort like encoded keys.
 func (m *Mapping) BuildScanOrder() string { return buildOrderList(m.listPrimaryKeyColumns()) }
