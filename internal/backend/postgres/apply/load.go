@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
@@ -31,7 +33,15 @@ type tableLoader struct {
 }
 
 // LoaderSet has the loader of each shard that was opened with one source.
-type LoaderSet struct{ loaders []atomic.Pointer[tableLoader] }
+type LoaderSet struct {
+	loaders []atomic.Pointer[tableLoader]
+	// buildPermits maps a server's conn.OutageTracker to a semaphore of maxConcurrentBuilds.
+	buildPermits sync.Map
+}
+
+// maxConcurrentBuilds bounds the shards of one server whose indexes a process builds at a time. The loads end together,
+// and each build takes a core and maintenance_work_mem.
+const maxConcurrentBuilds = 8
 
 // NewLoaderSet returns a set that each shard's NewSink fills.
 func NewLoaderSet(shardCount int) *LoaderSet {
@@ -108,7 +118,7 @@ func (l *tableLoader) endLoad(ctx context.Context) error {
 		if err != nil || isLoaded {
 			return err
 		}
-		if err = (tabledef.TableDefinition{Store: s}).Synchronize(ctx); err == nil && l.ensureSlot != nil {
+		if err = l.buildIndexes(ctx); err == nil && l.ensureSlot != nil {
 			err = l.ensureSlot(ctx)
 		}
 		// A migration skips a table that is not loaded, and updates its row instead.
@@ -119,6 +129,19 @@ func (l *tableLoader) endLoad(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// buildIndexes completes the table's definition, once its server has room for another build.
+func (l *tableLoader) buildIndexes(ctx context.Context) error {
+	if l.siblings != nil {
+		stored, _ := l.siblings.buildPermits.LoadOrStore(l.store.Pools.Outages, semaphore.NewWeighted(maxConcurrentBuilds))
+		permits := stored.(*semaphore.Weighted)
+		if err := permits.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer permits.Release(1)
+	}
+	return tabledef.TableDefinition{Store: l.store}.Synchronize(ctx)
 }
 
 // SynchronizeDefinition gives a loaded shard or combined copy what the source's definition has gained since the load.

@@ -148,7 +148,9 @@ func (d TableDefinition) applyBlueprint(ctx context.Context) (hasViolatingRows b
 		}
 		installer := d.NewInstaller(blueprint, connection)
 		if err == nil {
-			_, installer.KeepsPartitions, err = d.ReadProgress(ctx, connection)
+			var isLoaded bool
+			isLoaded, installer.KeepsPartitions, err = d.ReadProgress(ctx, connection)
+			installer.IsLoading = !isLoaded
 		}
 		var missing []pgddl.Sequence
 		if err == nil {

@@ -23,6 +23,8 @@ type Installer struct {
 	SequenceRanges map[string]SequenceRange
 	// KeepsPartitions is set on a write side, where dropping a partition would lose rows.
 	KeepsPartitions bool
+	// IsLoading means that the table is not complete yet, so nothing depends on the lag of its stream.
+	IsLoading bool
 
 	// isRehearsal means that SequenceRanges is arbitrary, because the source has no limits yet.
 	isRehearsal bool
@@ -38,9 +40,27 @@ type refusal struct {
 // indexBuild is a CREATE INDEX statement, divided where CONCURRENTLY belongs.
 type indexBuild struct{ Name, Table, Command, Arguments string }
 
-// maxBlockingBuildBytes is the size up to which a sink's table of a group is indexed under a lock, which delays only
-// its stream. A concurrent build waits for every older snapshot in its database, and a group has hundreds of builds.
-const maxBlockingBuildBytes = 16 << 20
+// A sink's small table is indexed under a lock, which delays only its stream. A concurrent build reads the table twice,
+// and waits for every older snapshot in its database.
+const (
+	// maxGroupBlockingBytes applies to any index of a group, which has hundreds of builds.
+	maxGroupBlockingBytes = 16 << 20
+	// maxLoadBlockingBytes applies to a B-tree at the end of the load. Such a build takes about a second at most.
+	maxLoadBlockingBytes = 128 << 20
+)
+
+// getMaxBlockingBytes returns the size of the largest table on which build may block writes, or -1 for none.
+func (i *Installer) getMaxBlockingBytes(build indexBuild) int {
+	switch {
+	case i.KeepsPartitions:
+		return -1
+	case i.IsLoading && strings.Contains(build.Arguments, " USING btree ("):
+		return maxLoadBlockingBytes
+	case len(i.Blueprint.Group) > 1:
+		return maxGroupBlockingBytes
+	}
+	return -1
+}
 
 // indexStateQuery selects whether index $1 of one of the tables $2 is valid, and whether table $3 has at most $4 bytes.
 const indexStateQuery = `SELECT (SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass($1)
@@ -193,7 +213,7 @@ func (i *Installer) planIndexBuilds(ctx context.Context, builds []indexBuild, is
 		var isValid *bool
 		var isSmall bool
 		err := i.Connection.QueryRow(ctx, indexStateQuery, i.resolveSchema(build.Name), i.listTableNames(),
-			i.resolveSchema(build.Table), maxBlockingBuildBytes).Scan(&isValid, &isSmall)
+			i.resolveSchema(build.Table), i.getMaxBlockingBytes(build)).Scan(&isValid, &isSmall)
 		if err != nil {
 			return nil, err
 		}
@@ -201,7 +221,7 @@ func (i *Installer) planIndexBuilds(ctx context.Context, builds []indexBuild, is
 			statements = append(statements, "DROP INDEX CONCURRENTLY IF EXISTS "+build.Name)
 		}
 		mode := " CONCURRENTLY "
-		if isSmall && len(i.Blueprint.Group) > 1 && !i.KeepsPartitions {
+		if isSmall {
 			mode = " "
 		}
 		if isReplaced || isValid == nil || !*isValid {
