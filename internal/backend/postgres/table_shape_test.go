@@ -88,7 +88,7 @@ func TestTotalTableFollowsADefaultPartitionThatAWriteSideHasDrained(t *testing.T
 }
 
 func TestIndexBuildThatWaitsForASnapshotIsAProblem(t *testing.T) {
-	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup+"; CREATE INDEX ON shipments (note)")
+	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup+"; CREATE INDEX ON shipments USING hash (note)")
 	report := s.begin(s.shards[0], "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1")
 	requireNoError(t, s.total.Prepare(s.ctx, nil))
 	s.startStreams()
