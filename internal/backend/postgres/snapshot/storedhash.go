@@ -3,6 +3,7 @@ package snapshot
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
@@ -87,12 +88,14 @@ func (h *storedHashes) readKeys(ctx context.Context, v *view, keys [][]byte) err
 // before it decodes the row.
 func (h *storedHashes) buildSelectList(v *view, writer *copyWriter) string {
 	isProjected := h.comparison.WithProjection && v.TableNumber == 0
-	selectList := v.BuildPartialSelectList(func(index int) bool {
+	selectList, omittedBytes := v.BuildPartialSelectList(func(index int) bool {
 		return h.hasOpaqueColumn[v.TableNumber] ||
 			isProjected && index < len(h.latest.Columns()) && h.latest.IsProjected(index)
 	})
-	prefix := v.BuildStoredHash() + " || " + v.BuildKeyExpression(v.Table.QuotedName())
+	prefix := fmt.Sprintf("int8send(%s) || %s || %s",
+		omittedBytes, v.BuildStoredHash(), v.BuildKeyExpression(v.Table.QuotedName()))
 	return writer.prependField(prefix, selectList, func(prefix []byte) error {
+		v.omittedBytes, prefix = int(binary.BigEndian.Uint64(prefix)), prefix[8:]
 		return h.addRow(v, prefix[pgtable.StoredHashBytes:], prefix[:pgtable.StoredHashBytes])
 	})
 }

@@ -41,6 +41,8 @@ type view struct {
 	batchVersion change.Version
 	// hashes, unless nil, makes a scan return the server's hashes, and only the columns that their comparison needs.
 	hashes *storedHashes
+	// omittedBytes is the size of the other columns of the row that such a scan is visiting. The server reads them too.
+	omittedBytes int
 }
 
 // readPurpose says what a read needs besides the rows.
@@ -362,7 +364,7 @@ func (v *view) visitTableRange(ctx context.Context, keyRange change.KeyRange, vi
 		}
 		var row change.Row
 		err = v.scanRows(ctx, part, func(key, value []byte) error {
-			if unpacedBytes += len(key) + len(value); unpacedBytes >= meta.PacingUnitBytes {
+			if unpacedBytes += len(key) + len(value) + v.omittedBytes; unpacedBytes >= meta.PacingUnitBytes {
 				if err := meta.AdmitBytes(ctx, v.store, v.state.State, unpacedBytes); err != nil {
 					return err
 				}

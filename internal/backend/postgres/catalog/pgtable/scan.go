@@ -69,14 +69,17 @@ func (m *Mapping) BuildScanQuery(selectList string, start, end []byte) string {
 func (m *Mapping) BuildSelectList() string { return m.buildSelectList("", "") }
 
 // BuildPartialSelectList is BuildSelectList with NULL for each column outside the key whose index isSelected rejects.
-func (m *Mapping) BuildPartialSelectList(isSelected func(index int) bool) string {
-	items := m.listSelectItems("", "")
-	for index, name := range m.ColumnNames {
-		if !m.Schema.IsKeyColumn(index) && !isSelected(index) {
-			items[index] = "NULL::bool AS " + Quote(name)
+// omittedBytes is an int8 expression for the stored size of those columns.
+func (m *Mapping) BuildPartialSelectList(isSelected func(index int) bool) (selectList, omittedBytes string) {
+	items, sizes := m.listSelectItems("", ""), []string{"0::int8"}
+	for index, codec := range m.codecs {
+		if m.Schema.IsKeyColumn(index) || isSelected(index) || codec.Generated == droppedKind {
+			continue
 		}
+		items[index] = "NULL::bool AS " + Quote(codec.Name)
+		sizes = append(sizes, "coalesce(pg_column_size("+Quote(codec.Name)+"), 0)")
 	}
-	return strings.Join(items, ", ")
+	return strings.Join(items, ", "), strings.Join(sizes, " + ")
 }
 
 // BuildScanOrder returns the primary key's columns as expressions that sort like encoded keys.
