@@ -19,11 +19,15 @@ type follower struct {
 	target change.Target
 	// atomicSink is nil unless the target's sink is one.
 	atomicSink change.AtomicSink
-	wakeup     wait.Signal
+	// stagger is the result of computeStagger.
+	stagger time.Duration
+	wakeup  wait.Signal
 
 	// The reader's mutex guards this group.
 	queue
 	urgency urgency
+	// dueAt is when urgency last rose above urgencyNone.
+	dueAt time.Time
 	// cursor is the sink's durable position, or 0 while unknown.
 	cursor uint64
 	// cursorMoved, unless nil, is closed by the next setCursor.

@@ -118,6 +118,7 @@ func NewReader(options Options) *Reader {
 		}
 		follower := &follower{reader: reader, target: target, wakeup: wait.NewSignal(), epochs: map[int]uint32{}}
 		follower.atomicSink, _ = target.Sink.(change.AtomicSink)
+		follower.stagger = computeStagger(target, len(options.Topology.Shards))
 		reader.followers = append(reader.followers, follower)
 		for _, shard := range target.Shards {
 			reader.followersByShard[shard] = append(reader.followersByShard[shard], follower)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
@@ -24,7 +25,23 @@ var batchIntervals = [...]time.Duration{urgencyLow: 200 * time.Millisecond, urge
 
 const pausePollInterval = 50 * time.Millisecond
 
+// staggerStep is about the CPU time of a PostgreSQL sink's batch.
+const staggerStep = 1500 * time.Microsecond
+
+// computeStagger returns how long the batches for target, one of shardCount shards or another sink, wait after a page.
+// A page of the total log has records for every shard. A change.AtomicSink commits them in a session of its own, so
+// batches at one instant would share nothing, and would take every core of a host that has many shards.
+func computeStagger(target change.Target, shardCount int) time.Duration {
+	if _, isAtomic := target.Sink.(change.AtomicSink); !isAtomic || target.Log < 0 {
+		return 0
+	}
+	return time.Duration(target.Log) * min(staggerStep, batchIntervals[urgencyNormal]/time.Duration(shardCount))
+}
+
 func (f *follower) raiseUrgency(level urgency) {
+	if f.urgency == urgencyNone {
+		f.dueAt = time.Now()
+	}
 	if level > f.urgency {
 		f.urgency = level
 		f.wakeup.Notify()
@@ -40,13 +57,15 @@ func (f *follower) waitUntilResumed(ctx context.Context) {
 	}
 }
 
-// computeDelay returns the time until the period of the last batch ends. Periods are aligned to the wall clock, so that
-// the batches of all sinks and readers share Raft rounds and fsyncs. Only the phase depends on that clock, so it may jump.
-func (f *follower) computeDelay(period time.Duration) time.Duration {
+// computeDelay returns the time until the period of the last batch has ended, and the stagger has passed since dueAt.
+// Periods are aligned to the wall clock, so that the batches of all sinks and readers without a stagger share Raft rounds
+// and fsyncs. Only the phase depends on that clock, so it may jump.
+func (f *follower) computeDelay(period time.Duration, dueAt time.Time) time.Duration {
 	if period == 0 || f.sentAt.IsZero() {
 		return 0
 	}
-	return period - time.Duration(f.sentAt.UnixNano())%period - time.Since(f.sentAt)
+	phase := time.Duration(f.sentAt.Add(-f.stagger).UnixNano()) % period
+	return max(period-phase-time.Since(f.sentAt), f.stagger-time.Since(dueAt))
 }
 
 // computeFirstCheckTime returns when to read the cursor of a sink that is now idle. The shards' checks are spread,
@@ -61,9 +80,9 @@ func (f *follower) computeFirstCheckTime() time.Time {
 func (f *follower) waitForBatch(ctx context.Context) bool {
 	for checkTime := f.computeFirstCheckTime(); ctx.Err() == nil; {
 		f.reader.mutex.Lock()
-		level, isConnected := f.urgency, f.isConnected
+		level, dueAt, isConnected := f.urgency, f.dueAt, f.isConnected
 		f.reader.mutex.Unlock()
-		delay := f.computeDelay(batchIntervals[level])
+		delay := f.computeDelay(batchIntervals[level], dueAt)
 		switch {
 		case !isConnected:
 			return false

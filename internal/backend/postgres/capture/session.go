@@ -16,6 +16,8 @@ const (
 	// pageInterval is how long records are collected into one page. A handoff record does not wait.
 	// Each page costs a commit in every shard, and each commit wakes every WAL sender of its server.
 	pageInterval = 100 * time.Millisecond
+	// A page costs three commits, so the shards' logs have longer ones if there are over maxFrequentLogCount.
+	maxFrequentLogCount = 32
 	// copyPageInterval applies while most shards are being copied, and leaves the CPU of those commits to the copy.
 	// It would otherwise take most of the time within which a handoff needs the new owner to catch up.
 	copyPageInterval = 300 * time.Millisecond
@@ -173,6 +175,9 @@ func (t *tailSession) decodeEntries(ctx context.Context, entries []feedEntry) er
 func (l *LogTailer) getPageInterval() time.Duration {
 	if l.Loads.IsMostlyIncomplete() {
 		return copyPageInterval
+	}
+	if options := &l.Store.Options; options.Log >= 0 && options.ShardCount > maxFrequentLogCount {
+		return 2 * pageInterval
 	}
 	return pageInterval
 }
