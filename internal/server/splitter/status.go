@@ -59,7 +59,13 @@ func (s *Service) observe(ctx context.Context) *observation {
 	group.Go(func() { o.queries = s.collectQueries(ctx, admin.QueriesRequest{MaxRefusedCount: statusQueryCount}) })
 	o.stores = mapParallel(s.Topology.Targets, func(target change.Target) storeObservation {
 		store := storeObservation{target: target}
-		if store.statistics, store.err = target.Sink.GetStatistics(ctx); store.err == nil {
+		store.statistics, store.err = target.Sink.GetStatistics(ctx)
+		switch {
+		case store.err != nil:
+		case store.statistics.WritesPerSecond > 0:
+			// The exact head of a busy log can cost a commit, and would be out of date by the time of the reply.
+			store.state, store.err = change.PollState(ctx, target.Sink)
+		default:
 			store.state, store.err = target.Sink.GetState(ctx)
 		}
 		return store

@@ -82,7 +82,7 @@ func catchUpTotal(ctx context.Context, topology *change.Topology, transfers []*t
 			return
 		}
 		for observationStart := time.Now(); ; {
-			precheck(ctx, topology, transfers, false)
+			precheck(ctx, topology, transfers, request)
 			current = findBacklog(transfers)
 			if isOverloaded || len(current) == 0 || time.Since(observationStart) >= observationPeriod || ctx.Err() != nil {
 				break

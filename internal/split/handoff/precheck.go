@@ -9,6 +9,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	callTimeout = 3 * time.Second
 	// catchUpTimeout defines "nearly caught up". It is well below confirmTimeout.
 	catchUpTimeout = 500 * time.Millisecond
+	// pollDelayPerShard adds up to the usual lag of a Follower at 64 shards.
+	pollDelayPerShard = 4 * time.Millisecond
 	// restorationTimeout limits Checker.EndCutover.
 	restorationTimeout = 20 * time.Second
 )
@@ -51,16 +54,16 @@ func readState(ctx context.Context, topology *change.Topology, log change.LogID)
 }
 
 // precheck sets the machine of each transfer, or its err.
-func precheck(ctx context.Context, topology *change.Topology, transfers []*transfer, toShards bool) {
+func precheck(ctx context.Context, topology *change.Topology, transfers []*transfer, request Request) {
 	totalState, totalErr := readState(ctx, topology, change.TotalLog)
 	if totalErr == nil {
-		totalErr = totalState.CheckHandoff(topology.Generation, toShards)
+		totalErr = totalState.CheckHandoff(topology.Generation, request.ToShards)
 	}
 	var group sync.WaitGroup
 	for _, transfer := range transfers {
 		if transfer.err = totalErr; totalErr == nil {
 			group.Go(func() {
-				transfer.machine, transfer.err = precheckShard(ctx, topology, totalState, transfer.result.Shard, toShards)
+				transfer.machine, transfer.err = precheckShard(ctx, topology, totalState, transfer.result.Shard, request)
 			})
 		}
 	}
@@ -115,7 +118,10 @@ func checkConditions(ctx context.Context, topology *change.Topology, transfers [
 	return nil
 }
 
-func precheckShard(ctx context.Context, topology *change.Topology, totalState *change.State, shard int, toShards bool) (machine, error) {
+func precheckShard(
+	ctx context.Context, topology *change.Topology, totalState *change.State, shard int, request Request,
+) (machine, error) {
+	toShards := request.ToShards
 	shardState, err := readState(ctx, topology, change.LogID(shard))
 	if err != nil {
 		return machine{}, err
@@ -138,6 +144,10 @@ func precheckShard(ctx context.Context, topology *change.Topology, totalState *c
 	if !newOwner.HasPassed(head) {
 		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
+		// A batch is not due at once, and a frequent dry run would read each shard's state a dozen times until it is.
+		if _, isPolled := store.(Follower); isPolled && request.IsPoll {
+			wait.Sleep(ctx, min(time.Duration(len(topology.Shards))*pollDelayPerShard, catchUpTimeout/2))
+		}
 		if _, err := waitUntilApplied(ctx, store, head); err != nil {
 			lag := lagError{oldOwner: oldOwner.Self, newOwner: newOwner.Self, head: head.Version.Position}
 			if passed := newOwner.GetCheckpoint(newOwner.FindShard(shard)); passed.Epoch == head.Version.Epoch {

@@ -138,7 +138,7 @@ func moveShards(ctx context.Context, topology *change.Topology, request Request)
 }
 
 func moveTransfers(ctx context.Context, topology *change.Topology, transfers []*transfer, request Request) error {
-	precheck(ctx, topology, transfers, request.ToShards)
+	precheck(ctx, topology, transfers, request)
 	if request.MayHoldWrites && !request.ToShards && !request.DryRun {
 		catchUpTotal(ctx, topology, transfers, request)
 	}
@@ -185,7 +185,7 @@ func moveBatch(ctx context.Context, topology *change.Topology, pending []*transf
 		if len(pending) == 0 || attemptCount == maxAttemptCount || !wait.Sleep(ctx, retryDelay) {
 			return true
 		}
-		precheck(ctx, topology, pending, request.ToShards)
+		precheck(ctx, topology, pending, request)
 		if err := checkConditions(ctx, topology, pending, request); err != nil {
 			for _, transfer := range pending {
 				transfer.err = err

@@ -68,7 +68,8 @@ func (r *StatisticsSampler) GetStatistics(ctx context.Context) (change.Statistic
 	for _, member := range s.Group.ListColocated() {
 		tableNames = append(tableNames, pgtable.Quote(s.Options.SchemaName, member.Name))
 	}
-	batch.Queue(statisticsQuery, tableNames, s.FirstInDatabase.Metadata).Query(func(rows pgx.Rows) error {
+	// A session would plan one text again whenever it changes stores, because each has its own search_path.
+	batch.Queue(statisticsQuery+" -- "+s.Metadata, tableNames, s.FirstInDatabase.Metadata).Query(func(rows pgx.Rows) error {
 		_, err := pgx.ForEachRow(rows, []any{&sample.RowCount, &sample.RowBytes, &sample.DiskBytes, &writeCount, &walBytes, &sample.LogBytes, &sample.LogByteLimit}, func() error { return nil })
 		return err
 	})
