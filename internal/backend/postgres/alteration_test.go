@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -110,4 +111,19 @@ func TestVacuumFullIsNotTakenForARewriteOfAnAddedColumn(t *testing.T) {
 	requireNoError(t, rewrite.Rollback(s.ctx))
 	s.exec(s.source, "VACUUM FULL shipments")
 	s.assertQuery(s.source, query, "")
+}
+
+func TestShardThatIsAlteredAfterItsPreparationRefusesTheFence(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.handOff(true)
+	shard := s.topology.Shards[0]
+	state, err := shard.GetState(s.ctx)
+	requireNoError(t, err)
+	owner := state.Shards[0].Ownership
+	requireNoError(t, s.total.PrepareHandoff(s.ctx, owner))
+	s.exec(s.shards[0], replaceNote)
+	_, err = shard.Handoff(s.ctx, []change.Handoff{{Kind: change.RecordFence, Ownership: owner}})
+	if err == nil || !strings.Contains(err.Error(), "resume_stream()") {
+		t.Fatalf("the fence returned %v, expected the alteration", err)
+	}
 }

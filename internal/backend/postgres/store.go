@@ -69,6 +69,7 @@ func openLogTable(options Options, source *Source) (*logTable, error) {
 		Loads: apply.NewLoaderSet(filledShardCount), AbortExpiredFences: s.WriteFence.AbortExpiredFences}
 	s.RowService = rowapi.NewRowService(base, s.WriteFence)
 	base.Hooks.GetState, s.confirmer.Uninstall = s.GetState, s.Uninstall
+	base.Hooks.PrepareFence = s.PrepareFence
 	base.Workers.Go(s.confirmer.ConfirmContinuously)
 	return s, nil
 }

@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/singleflight"
@@ -28,7 +29,7 @@ func (f *WriteFence) Handoff(ctx context.Context, steps []change.Handoff) (owner
 		}
 	}
 	if slices.ContainsFunc(steps, isFence) {
-		if err := f.Alterations.CheckDescription(ctx); err != nil {
+		if err := f.requireUnalteredTable(ctx); err != nil {
 			return nil, err
 		}
 		if err := f.installFence(ctx); err != nil {
@@ -73,7 +74,18 @@ func (f *WriteFence) PrepareHandoff(ctx context.Context, owners ...change.Owners
 		}
 		return nil
 	})
-	return explainLockedFence(s, err)
+	if err != nil {
+		return explainLockedFence(s, err)
+	}
+	// A shard that does not answer must not delay the others. Its fence then does the work.
+	ctx, cancel := context.WithTimeout(ctx, maxPreparationAge/2)
+	defer cancel()
+	return meta.ForEachStore(owners, func(_ int, owner change.Ownership) error {
+		if peer := s.Peers.GetPeer(owner.Shard); peer != nil && change.OwnerLog(owner.Shard, owner.Epoch) != change.TotalLog {
+			peer.Hooks.PrepareFence(ctx)
+		}
+		return nil
+	})
 }
 
 func explainLockedFence(s *meta.Store, err error) error {
@@ -89,6 +101,7 @@ type WriteFence struct {
 	Store       *meta.Store
 	Guard       *HandoffGuard
 	Alterations *tabledef.AlterationWatch
+	preparation atomic.Pointer[fencePreparation]
 	leases      leaseWait
 	polls       singleflight.Group
 }

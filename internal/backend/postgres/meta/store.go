@@ -84,6 +84,8 @@ type storeHooks struct {
 	Upgrade func(context.Context, *pgx.Conn) error
 	// GetState is change.Sink.GetState. It is nil in a store without a log.
 	GetState func(context.Context) (*change.State, error)
+	// PrepareFence precedes a handoff from the store. It is nil in a store without a log.
+	PrepareFence func(context.Context)
 }
 
 const (
