@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/harness/history"
@@ -143,8 +144,21 @@ func (d *sqlDriver) preloadRows(ctx context.Context, codec *rowCodec, firstKey u
 	})
 	_, err := d.sides[0].pool.CopyFrom(ctx, d.getSourceTable(), listColumnNames(), rows)
 	if err == nil && int(firstKey)+count == d.spec.Rows {
-		// Without statistics the server plans each statement as a bitmap scan.
-		_, err = d.sides[0].pool.Exec(ctx, "ANALYZE "+d.getSourceTable().Sanitize())
+		return d.settlePreload(ctx)
+	}
+	return err
+}
+
+// settlePreload leaves the table as one that has grown slowly. Without statistics the server plans each statement as a
+// bitmap scan, and the first reader of each new page would write it again, to the WAL too, as part of the run.
+func (d *sqlDriver) settlePreload(ctx context.Context) error {
+	const insufficientPrivilege = "42501"
+	if _, err := d.sides[0].pool.Exec(ctx, "VACUUM (ANALYZE) "+d.getSourceTable().Sanitize()); err != nil {
+		return err
+	}
+	_, err := d.sides[0].pool.Exec(ctx, "CHECKPOINT")
+	if refusal, isRefused := errors.AsType[*pgconn.PgError](err); isRefused && refusal.Code == insufficientPrivilege {
+		return nil
 	}
 	return err
 }
