@@ -153,6 +153,9 @@ func (c *Cluster) Prepare(ctx context.Context, topology *change.Topology) error 
 			others = append(others, state)
 		}
 	}
+	if c.Total != nil {
+		_, _ = meta.DetectClients(ctx, c.base.Total) // The source's installation reports an error.
+	}
 	return meta.ForEachStore(c.tables, func(_ int, prepared *table) error {
 		return conn.RetryWhileLocked(ctx, func() error {
 			if log := prepared.base.Options.Log; log >= 0 {
@@ -160,7 +163,8 @@ func (c *Cluster) Prepare(ctx context.Context, topology *change.Topology) error 
 					return err
 				}
 			}
-			if err := prepared.Prepare(ctx, others); err != nil {
+			install := func() error { return prepared.Prepare(ctx, others) }
+			if err := meta.RunBulkOperation(ctx, prepared.base, install); err != nil {
 				return err
 			}
 			return prepared.SynchronizeDefinition(ctx)

@@ -1,7 +1,9 @@
 package admission
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 )
 
@@ -12,11 +14,15 @@ type RemoteThrottle struct {
 	limiter *limiter
 	// activity is that of the previous interval.
 	activity Activity
+	// hasRun means that an interval has had a call of AdmitBytes.
+	hasRun bool
 }
 
 // NewRemoteThrottle returns a RemoteThrottle whose rate is unlimited until EndInterval lowers it.
 func NewRemoteThrottle() *RemoteThrottle {
-	return &RemoteThrottle{signal{minAllowance: minAllowances[signalRequest]}, newLimiter(resourceNetwork, 1), Idle}
+	return &RemoteThrottle{
+		signal: signal{minAllowance: minAllowances[signalRequest]}, limiter: newLimiter(resourceNetwork, 1),
+	}
 }
 
 // AdmitBytes waits until the rate allows byteCount more bytes.
@@ -24,11 +30,17 @@ func (t *RemoteThrottle) AdmitBytes(ctx context.Context, byteCount int) error {
 	return t.limiter.charge(ctx, Bulk, float64(byteCount))
 }
 
-// EndInterval takes the longest delay of an interval of about 50 ms, or 0 if the server has no other client.
-// Intervals without AdmitBytes give the baseline. Only one goroutine may call it.
-func (t *RemoteThrottle) EndInterval(delay, length time.Duration) {
-	if delay > 0 {
+// EndInterval takes the delays that were measured in an interval of about 50 ms, or none if the server has no other
+// client. Intervals without AdmitBytes give the baseline. Only one goroutine may call it.
+func (t *RemoteThrottle) EndInterval(delays []time.Duration, length time.Duration) {
+	for _, delay := range delays {
 		t.signal.histogram.add(delay)
 	}
+	// A job does not wait for a whole window, so until there is one the best interval before the job stands for it.
+	if len(delays) > 0 && !t.hasRun && len(t.signal.idleDelays) == 0 {
+		longest := slices.Max(delays)
+		t.signal.idleBaseline = min(cmp.Or(t.signal.idleBaseline, longest), longest)
+	}
 	t.activity = t.limiter.adjust(t.signal.measurePressure(t.activity), length)
+	t.hasRun = t.hasRun || t.activity != Idle
 }

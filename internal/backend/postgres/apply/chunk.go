@@ -84,8 +84,10 @@ func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		err := w.sink.updateRows(ctx, s.Shards, writeMode{},
-			func(writer *rowWriter) error { return w.write(ctx, writer, chunk) })
+		err := meta.RunBulkOperation(ctx, s, func() error {
+			return w.sink.updateRows(ctx, s.Shards, writeMode{},
+				func(writer *rowWriter) error { return w.write(ctx, writer, chunk) })
+		})
 		if errors.Is(err, errLoadNotEnded) {
 			w.sink.loader.endOtherLoads(chunk.Range)
 		}

@@ -22,6 +22,8 @@ type ConnectionPools struct {
 	// Last is the pool that connected last. Reads of the metadata use it, so that a process opens only one pool.
 	Last    atomic.Pointer[Pool]
 	Outages *OutageTracker
+	// Host is the first host of the URL.
+	Host string
 	// StatementGeneration rises when the prepared statements may no longer fit the table.
 	StatementGeneration atomic.Uint64
 	// lastConnect is the last call of OnConnect, or nil.
@@ -58,6 +60,7 @@ func OpenPools(options PoolOptions) (p *ConnectionPools, err error) {
 	if p.Application, err = p.newPool(set, kindApplication); err != nil {
 		return nil, err
 	}
+	p.Host = p.Application.config.ConnConfig.Host
 	// These parse the same URL.
 	p.Sink, _ = p.newPool(set, kindSink)
 	p.Reader, _ = p.newPool(set, kindReader)

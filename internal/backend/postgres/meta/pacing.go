@@ -24,19 +24,15 @@ const (
 
 // delayProbe runs for one interval. Like a write of the application, each step waits for a core, the WAL's locks, the
 // disk and the standbys. The server times it, so neither the network nor this process's load counts.
-const delayProbe = `DO $$ DECLARE due timestamptz; longest interval := '1 microsecond'; BEGIN
+const delayProbe = `DO $$ DECLARE due timestamptz; delays interval[]; BEGIN
 	FOR step IN 1..5 LOOP
 		due := clock_timestamp() + interval '8ms';
 		PERFORM pg_sleep_until(due), pg_logical_emit_message(true, 'tablesplit', '');
 		COMMIT;
-		longest := greatest(longest, clock_timestamp() - due);
+		delays[step] := clock_timestamp() - due;
 	END LOOP;
-	PERFORM set_config('tablesplit.delay', longest::text, false);
+	PERFORM set_config('tablesplit.delay', delays::text, false);
 END $$`
-
-// hasClientQuery takes a session whose state the role may not see as active.
-const hasClientQuery = `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datid IS NOT NULL AND usesysid IS NOT NULL
-	AND application_name NOT LIKE 'tablesplit\_%' AND (state_change > now() - interval '5s') IS NOT FALSE)`
 
 // serverPacer keeps a process's scans and loads from delaying the application on one server (R16).
 // Plain SQL's latency is invisible, so it measures that of delayProbe instead.
@@ -96,25 +92,26 @@ func (p *serverPacer) measureUntilIdle(store *Store, throttle *admission.RemoteT
 		if count == baselineIntervalCount {
 			endBaseline()
 		}
-		start, delay := time.Now(), time.Duration(0)
+		start := time.Now()
 		ctx, cancel := context.WithTimeout(store.Lifetime, maxProbeDelay)
-		err := store.Pools.Connect(ctx, store.Pools.Application, func(connection *pgx.Conn) (err error) {
-			if count%intervalsPerClientCheck == 0 {
-				err = connection.QueryRow(ctx, hasClientQuery).Scan(&hasClient)
-			}
-			if err == nil && hasClient {
-				delay, err = measureDelay(ctx, connection)
-			}
-			return err
-		})
+		var delays []time.Duration
+		var err error
+		if count%intervalsPerClientCheck == 0 {
+			var isDetected bool
+			isDetected, err = DetectClients(ctx, store)
+			hasClient = isDetected || hasClient && err != nil
+		}
+		if err == nil && hasClient {
+			delays, err = MeasureDelays(ctx, store)
+		}
 		if err != nil && ctx.Err() != nil {
-			delay = maxProbeDelay
-		} else if delay == 0 {
+			delays = []time.Duration{maxProbeDelay}
+		} else if len(delays) == 0 {
 			endBaseline()
 			wait.Sleep(ctx, time.Second/intervalsPerClientCheck)
 		}
 		cancel()
-		throttle.EndInterval(delay, time.Since(start))
+		throttle.EndInterval(delays, time.Since(start))
 	}
 }
 
@@ -127,9 +124,13 @@ func (p *serverPacer) stopIfIdle(ctx context.Context) bool {
 	return p.throttle == nil
 }
 
-func measureDelay(ctx context.Context, connection *pgx.Conn) (delay time.Duration, err error) {
-	if _, err = connection.Exec(ctx, delayProbe); err == nil {
-		err = connection.QueryRow(ctx, "SELECT current_setting('tablesplit.delay')::interval").Scan(&delay)
-	}
-	return delay, err
+// MeasureDelays runs delayProbe on the server of store.
+func MeasureDelays(ctx context.Context, store *Store) (delays []time.Duration, err error) {
+	err = store.Pools.Connect(ctx, store.Pools.Application, func(connection *pgx.Conn) error {
+		if _, err := connection.Exec(ctx, delayProbe); err != nil {
+			return err
+		}
+		return connection.QueryRow(ctx, "SELECT current_setting('tablesplit.delay')::interval[]").Scan(&delays)
+	})
+	return delays, err
 }

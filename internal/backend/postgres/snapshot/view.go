@@ -121,7 +121,7 @@ func (r *ViewReader) read(
 		return tabledef.FollowPartitions(ctx, s, v.Binding)
 	}
 	if keyRange != nil && !v.usesKeyDirectory {
-		err = r.standbys.connect(ctx, readSnapshot)
+		err = meta.RunBulkOperation(ctx, s, func() error { return r.standbys.connect(ctx, readSnapshot) })
 	} else {
 		err = s.Pools.Connect(ctx, s.Pools.Sink, func(connection *pgx.Conn) error { return readSnapshot(connection, nil) })
 	}
