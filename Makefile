@@ -9,9 +9,9 @@ LINTER := .tools/golangci-lint-v2.15.0
 build:
 	go build -ldflags '$(LDFLAGS)' -o bin/tablesplit ./cmd/tablesplit
 
-# Many tests start whole clusters, so a package gets 4 cores to itself, and runs at most 8 tests at once.
+# Many tests start whole clusters, so a package gets 8 cores to itself, and runs at most 4 tests at once.
 test:
-	go test -p $$(( ($$(nproc) + 3) / 4 )) -parallel $$(( $$(nproc) < 8 ? $$(nproc) : 8 )) -timeout 60m $(TESTFLAGS) $(PACKAGES)
+	go test -p $$(( ($$(nproc) + 7) / 8 )) -parallel $$(( $$(nproc) < 4 ? $$(nproc) : 4 )) -timeout 90m $(TESTFLAGS) $(PACKAGES)
 
 # The packages that need no server or cluster, without the two that take over a minute.
 test-short:

@@ -93,3 +93,15 @@ requires that the shard refuses a write. Nobody else has reviewed this change.
 With 50 to 60% steal time, `make test` on 32 cores reached a load average of 300 to 470. Random fault workloads and one
 OpenSearch test then timed out, with no anomaly. The controller's elections reached term 77 in one of them. Moving the
 temporary directory into memory ended the waits for the disk, but not the timeouts. `nproc` cannot see steal time.
+
+A third run showed that the disk was the first cause. Nothing failed in four minutes at a load average of 290, and about 25
+tests did within six minutes once 100 to 200 threads waited for `fsync`. `.ci/run` now keeps test data in memory, runs about
+16 clusters at once instead of over 30, and runs the PostgreSQL and OpenSearch packages once, with the race detector, instead
+of twice. Admitting each test by the run queue was considered and not built: packages without a cluster would hold the others back.
+
+At that concurrency two real faults showed:
+
+| Test | Cause | Change |
+|---|---|---|
+| The simulation with the race detector | The comparison of one owner copied a slice that another owner's read wrote to | Each has its own |
+| `TestRollbackUnderOverloadLosesNoWrite`, once in seven runs | By reading: between two rounds of fences the precheck waited 500 ms with writes open, so they were open for a quarter of the time, and a sink at a quarter of the write rate never caught up | That precheck does not wait. The simulated test has a case at six times the sink's rate |
