@@ -71,26 +71,27 @@ func (b backlog) hasAdvancedSince(earlier backlog) bool {
 // and again, and each moves once the total table reaches its fence. Every fence is an ordinary one, so it expires (R9).
 // A total table that applies nothing costs no write any delay.
 func catchUpTotal(ctx context.Context, topology *change.Topology, transfers []*transfer, request Request) {
-	current, isOverloaded, openDuration := findBacklog(transfers), false, retryDelay
+	current, openDuration := findBacklog(transfers), retryDelay
 	start, progressTime := time.Now(), time.Now()
 	for len(current) > 0 && ctx.Err() == nil {
 		if time.Since(start) > maxCatchUpDuration || time.Since(progressTime) > progressTimeout {
 			return
 		}
 		earlier := current
-		if isOverloaded && !fenceRepeatedly(ctx, topology, current, request, &openDuration) {
+		if request.isOverloaded && !fenceRepeatedly(ctx, topology, current, request, &openDuration) {
 			return
 		}
 		for observationStart := time.Now(); ; {
 			precheck(ctx, topology, transfers, request)
 			current = findBacklog(transfers)
-			if isOverloaded || len(current) == 0 || time.Since(observationStart) >= observationPeriod || ctx.Err() != nil {
+			isObserved := request.isOverloaded || time.Since(observationStart) >= observationPeriod
+			if isObserved || len(current) == 0 || ctx.Err() != nil {
 				break
 			}
 		}
 		if current.hasAdvancedSince(earlier) {
 			progressTime = time.Now()
-			isOverloaded = isOverloaded || current.countPositions() > earlier.countPositions()/10*9
+			request.isOverloaded = request.isOverloaded || current.countPositions() > earlier.countPositions()/10*9
 		}
 	}
 }
@@ -115,7 +116,7 @@ func fenceRepeatedly(
 	}
 	for attemptCount := 1; ; attemptCount++ {
 		pending = moveOnce(ctx, topology, pending)
-		if len(pending) == 0 || attemptCount == maxAttemptCount || !wait.Sleep(ctx, *openDuration) {
+		if len(pending) == 0 || !wait.Sleep(ctx, *openDuration) || attemptCount == maxAttemptCount {
 			return true
 		}
 		*openDuration = max(*openDuration/2, minOpenDuration)

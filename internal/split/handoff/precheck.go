@@ -142,7 +142,11 @@ func precheckShard(
 	store := topology.GetStore(newOwner.Self)
 	// Each reply of the total table has every shard's state, so needless calls could themselves exceed catchUpTimeout.
 	if !newOwner.HasPassed(head) {
-		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+		timeout := catchUpTimeout
+		if request.isOverloaded {
+			timeout = 0
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		// A batch is not due at once, and a frequent dry run would read each shard's state a dozen times until it is.
 		if _, isPolled := store.(Follower); isPolled && request.IsPoll {

@@ -42,6 +42,9 @@ type Request struct {
 	// CheckReverseStreams returns nil if a running reader feeds the old write side of each of shards from the new one's
 	// log. A stored cursor shows only that a reader once did. It is nil for a caller that runs the readers itself.
 	CheckReverseStreams func(ctx context.Context, shards []int) error
+
+	// isOverloaded keeps a precheck from waiting for the new owner, because writes add to its backlog meanwhile.
+	isOverloaded bool
 }
 
 // Result describes what Run did.
