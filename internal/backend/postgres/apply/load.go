@@ -141,7 +141,9 @@ func (l *tableLoader) buildIndexes(ctx context.Context) error {
 		}
 		defer permits.Release(1)
 	}
-	return tabledef.TableDefinition{Store: l.store}.Synchronize(ctx)
+	return meta.RunBulkOperation(ctx, l.store, func() error {
+		return tabledef.TableDefinition{Store: l.store}.Synchronize(ctx)
+	})
 }
 
 // SynchronizeDefinition gives a loaded shard or combined copy what the source's definition has gained since the load.
