@@ -71,3 +71,13 @@ listening sessions now end when that connection is back, so that they reconnect 
 
 It wraps an `INSERT` in a temporary function. Planning any temporary function's body would need a parser of PL/pgSQL. The
 planner instead recognizes a text that creates, calls and drops such a function, and routes it by the `INSERT`.
+
+## Restores
+
+A later test restored the source from before the cutover, and promoted a lagging standby of the shards. It found three faults.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A proxy that started without the controllers wrote to the restored source, and lost 98 of 98 writes | It took the empty controller state for "no handoff yet" | It asks the shards. A file on the proxy's disk would fail for a new proxy, and refusing outright would stop a plain pooler |
+| Reads across shards returned the restored rows | R26's wait took the list of cut-over shards from the source itself, which had none | The wait gets the proxy's epochs. It is repeated on a connection that is younger than it |
+| A promoted shard served an old reference row for up to 3.6 s | Nothing compared its cursor with the source | The first join on each connection compares the server's incarnation, and waits for the stream after a change. A wait per connection would fail joins whenever the pool grows while a splitter is down |

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/pgroute"
 )
 
 const sidesSchema = `ALTER TABLE accounts ADD name text UNIQUE;
@@ -27,6 +28,9 @@ const sidesSchema = `ALTER TABLE accounts ADD name text UNIQUE;
 	CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NOTIFY events; RETURN NULL; END $$;
 	CREATE TRIGGER announce AFTER UPDATE ON events FOR EACH ROW EXECUTE FUNCTION announce();
 	SELECT setval('accounts_id_seq', 5000), setval('shipments_id_seq', 5000), setval('events_id_seq', 5000)`
+
+const terminateApplication = `SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+	WHERE usename = 'application'`
 
 // start runs a statement in the background, and returns once it has run for a while without a result.
 func (c sqlClient) start(sql string) (result <-chan string) {
@@ -172,7 +176,22 @@ func TestTransactionsOnDifferentSides(t *testing.T) {
 		writer.requireResult(commit, "COMMIT")
 		reader.requireAvailable(read, "5")
 	})
-	// It is last, because the total table then holds back a row.
+	runCase("a restarted shard shows no reference row until it has caught up", func(client, _ sqlClient) {
+		const read = "SELECT rate FROM shipments s JOIN carriers c ON c.id = carrier_id WHERE account_id = {a} LIMIT 1"
+		client.requireAvailable("SELECT count(*) FROM shipments s, carriers c WHERE account_id = {a} AND rate < 0", "0")
+		// As after a failover, the shard lacks a change, has a new incarnation, and has lost its connections.
+		c.runCommand("pause", "shard/1")
+		runSQL(client.T, c.sourceURL, "UPDATE carriers SET rate = 6")
+		restarted := c.shards.GetURL("shards_1")
+		runSQL(client.T, restarted, "ALTER SEQUENCE "+pgroute.GetMetadataSchema("shard_1", "shipments")+".probe INCREMENT 1")
+		runSQL(client.T, restarted, terminateApplication)
+		client = sqlClient{client.T, c.connect(c.proxyURLs[0])}
+		client.requireAvailable("SELECT count(*) FROM accounts WHERE id = {a}", "1")
+		client.run(read + " => TS002")
+		c.runCommand("resume", "shard/1")
+		client.requireAvailable(read, "6")
+	})
+	// The total table then holds back a row.
 	runCase("known bug: a sequence issues an id that another shard was given", func(client, _ sqlClient) {
 		const insert = "INSERT INTO shipments (id, account_id) VALUES (%s, %s) RETURNING id"
 		next := client.query(fmt.Sprintf(insert, "DEFAULT", "{a}") + " + 1")
@@ -180,6 +199,22 @@ func TestTransactionsOnDifferentSides(t *testing.T) {
 		if actual := client.query(fmt.Sprintf(insert, "DEFAULT", "{a}")); actual != next {
 			client.Fatalf("the insert returned %s, not the duplicate %s: remove the known issue", actual, next)
 		}
+	})
+	// As after a restore from before the split, the source has no metadata, and no node can repair that.
+	c.stopNodes(config.RoleSplitter, config.RoleGateway)
+	runSQL(t, c.source.GetURL("source"), "DROP SCHEMA "+pgroute.GetMetadataSchema("public", "shipments")+" CASCADE")
+	runCase("a restored source answers no read across shards", func(client, _ sqlClient) {
+		client.run("SELECT count(*) FROM accounts => TS002", "UPDATE carriers SET rate = 7 => TS002")
+	})
+	c.stopNodes(config.RoleController, config.RoleProxy)
+	for _, node := range c.settings.ListNodes(config.RoleProxy) {
+		if err := c.openNodes().StartNode(node.Name); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.waitForProxies()
+	runCase("a proxy that starts without the controllers does not write to a restored source", func(client, _ sqlClient) {
+		client.run("UPDATE accounts SET balance = 1 WHERE id = {a} => TS002")
 	})
 }
 
@@ -189,14 +224,39 @@ func (c *freightCluster) restartProxies(settings string) {
 	if err := os.WriteFile(path, append(must(os.ReadFile(path)), settings...), 0o600); err != nil {
 		c.Fatal(err)
 	}
+	c.stopNodes(config.RoleProxy)
+	if err := c.openNodes().Start(c.Context()); err != nil {
+		c.Fatal(err)
+	}
+}
+
+func (c *freightCluster) openNodes() *localcluster.Cluster {
 	options := localcluster.Options{Executable: c.executable}
-	options.Directory = filepath.Dir(path)
-	for _, node := range c.settings.ListNodes(config.RoleProxy) {
-		if err := must(localcluster.Open(options)).StopNode(c.Context(), node.Name); err != nil {
-			c.Fatal(err)
+	options.Directory = filepath.Dir(c.settings.Path)
+	return must(localcluster.Open(options))
+}
+
+func (c *freightCluster) stopNodes(roles ...config.Role) {
+	for _, role := range roles {
+		for _, node := range c.settings.ListNodes(role) {
+			if err := c.openNodes().KillNodes(node.Name); err != nil {
+				c.Fatal(err)
+			}
 		}
 	}
-	must(localcluster.Up(c.Context(), options))
+}
+
+func (c *freightCluster) waitForProxies() {
+	deadline := time.Now().Add(2 * time.Minute)
+	for _, address := range c.proxyURLs {
+		connection, err := pgx.Connect(c.Context(), address)
+		for ; err != nil; connection, err = pgx.Connect(c.Context(), address) {
+			if time.Sleep(100 * time.Millisecond); time.Now().After(deadline) {
+				c.Fatal(err)
+			}
+		}
+		_ = connection.Close(c.Context())
+	}
 }
 
 // requireAvailable repeats a statement while it exceeds a short wait_timeout.

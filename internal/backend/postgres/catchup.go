@@ -3,18 +3,51 @@ package postgres
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
+// checkEpochs returns an error if the total table may have lost a handoff. epochs has those that the caller has seen.
+func checkEpochs(total *change.State, epochs []uint32) error {
+	for i := range total.Shards {
+		shard := &total.Shards[i]
+		if shard.Shard < len(epochs) && shard.Epoch < epochs[shard.Shard] {
+			return failure.New(failure.NotReady, "the total table has epoch %d of shard %d, which has reached epoch %d",
+				shard.Epoch, shard.Shard, epochs[shard.Shard])
+		}
+		if err := total.CheckConfirmed(shard); err != nil && total.Owns(shard) {
+			return err
+		}
+	}
+	return nil
+}
+
+// HasHandedOff reports whether a shard's own table has seen a handoff.
+func (c *Cluster) HasHandedOff(ctx context.Context) (bool, error) {
+	var hasHandedOff atomic.Bool
+	err := meta.ForEachStore(c.base.Shards, func(_ int, shard *meta.Store) error {
+		state, err := shard.States.ReadState(ctx, shard.Shards)
+		if err == nil && state.Shards[0].Epoch > 1 {
+			hasHandedOff.Store(true)
+		}
+		return err
+	})
+	return hasHandedOff.Load(), err
+}
+
 // listCutOverShards returns the shards that the total table does not own.
-func (c *Cluster) listCutOverShards(ctx context.Context) (shards []int, err error) {
+func (c *Cluster) listCutOverShards(ctx context.Context, epochs []uint32) (shards []int, err error) {
 	total := c.base.Total
 	state, err := total.States.ReadState(ctx, total.Shards)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkEpochs(state, epochs); err != nil {
 		return nil, err
 	}
 	for i := range state.Shards {
@@ -26,9 +59,10 @@ func (c *Cluster) listCutOverShards(ctx context.Context) (shards []int, err erro
 }
 
 // AwaitTotal returns once the total table has every transaction that a shard had committed before the call (R26), except
-// for held rows. heldTables has the tables with such rows. It fails while the total table is under repair.
-func (c *Cluster) AwaitTotal(ctx context.Context) (heldTables []string, err error) {
-	shards, err := c.listCutOverShards(ctx)
+// for held rows. heldTables has the tables with such rows. It fails while the total table is under repair,
+// or fails checkEpochs.
+func (c *Cluster) AwaitTotal(ctx context.Context, epochs []uint32) (heldTables []string, err error) {
+	shards, err := c.listCutOverShards(ctx, epochs)
 	if err != nil || len(shards) == 0 {
 		return nil, err
 	}

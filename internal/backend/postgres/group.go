@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,8 +48,9 @@ func (t *table) openReferenceCopy(source *Source) *referenceCopy {
 }
 
 // AwaitReferences returns once every write side has the changes of the reference tables that the source had committed
-// before the call (R24). A shard that the source owns without a fence gets them before its next fence.
-func (c *Cluster) AwaitReferences(ctx context.Context) error {
+// before the call (R24). A shard that the source owns without a fence gets them before its next fence. Unless shards is
+// nil, it waits only for those. epochs is as in checkEpochs.
+func (c *Cluster) AwaitReferences(ctx context.Context, epochs []uint32, shards []int) error {
 	if !c.Total.base.LogsReferences() {
 		return nil
 	}
@@ -56,9 +58,13 @@ func (c *Cluster) AwaitReferences(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := checkEpochs(state, epochs); err != nil {
+		return err
+	}
 	var awaited []*Shard
 	for i := range state.Shards {
-		if shard := &state.Shards[i]; !state.Owns(shard) || shard.Fence != 0 {
+		shard := &state.Shards[i]
+		if (!state.Owns(shard) || shard.Fence != 0) && (shards == nil || slices.Contains(shards, shard.Shard)) {
 			awaited = append(awaited, c.Shards[shard.Shard])
 		}
 	}

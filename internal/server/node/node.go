@@ -77,6 +77,8 @@ type node struct {
 	postgres *postgres.Cluster
 	// proxy is nil unless the node has that role.
 	proxy *proxy.Proxy
+	// hasUnusedShards is the result of askShardsForHandoff, which counts until the node has the controllers' state.
+	hasUnusedShards atomic.Bool
 
 	// hasKnownFormats means that this release wrote or has read every format in the data directory.
 	hasKnownFormats atomic.Bool

@@ -129,12 +129,16 @@ func (n *node) drainProxy() {
 // mayHaveHandedOff implements that field of proxy.Options. An abort removes the source's fence.
 func (n *node) mayHaveHandedOff(needsCurrentAnswer bool) bool {
 	state, _ := n.controller.GetState()
+	isUnknown := state.Revision == 0
+	if isUnknown && (n.hasUnusedShards.Load() || !needsCurrentAnswer) {
+		return !n.hasUnusedShards.Load()
+	}
 	if needsCurrentAnswer {
 		ctx, cancel := context.WithTimeout(n.ctx, proxyControllerTimeout)
 		defer cancel()
 		description, err := n.controller.Describe(ctx, 0)
 		if err != nil {
-			return true
+			return !isUnknown || n.askShardsForHandoff()
 		}
 		state = description.State
 	}
@@ -148,6 +152,15 @@ func (n *node) mayHaveHandedOff(needsCurrentAnswer bool) bool {
 		}
 	}
 	return false
+}
+
+// askShardsForHandoff lets a proxy that has started without the controllers serve a source that has never had a fence.
+func (n *node) askShardsForHandoff() (mayHaveHandedOff bool) {
+	ctx, cancel := context.WithTimeout(n.ctx, proxyControllerTimeout)
+	defer cancel()
+	hasHandedOff, err := n.postgres.HasHandedOff(ctx)
+	n.hasUnusedShards.Store(err == nil && !hasHandedOff)
+	return !n.hasUnusedShards.Load()
 }
 
 func (n *node) listProxyPeers() (peers []proxy.Peer) {

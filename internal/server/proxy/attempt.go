@@ -133,6 +133,9 @@ func (s *session) beginAttempt(chosen destination) (hasRequests bool, err error)
 	if err := s.enterSide(chosen.side); err != nil {
 		return false, err
 	}
+	if err := s.confirmServer(chosen); err != nil {
+		return false, err
+	}
 	if slices.Equal(chosen.shards, everyShard) {
 		if err := s.confirmFence(); err != nil {
 			return false, err

@@ -36,10 +36,11 @@ type database struct {
 	pool    *pool.Pool[*serverConnection]
 	metrics *counters
 	// index is in Proxy.databases, and 0 for the source. The other fields of this block are for a shards' database.
-	index    int
-	sides    []*side
-	catalog  *source.ShardDatabase
-	listener *source.Listener
+	index      int
+	sides      []*side
+	catalog    *source.ShardDatabase
+	listener   *source.Listener
+	references referenceState
 	// siblingCount is the number of the shards' databases at address, which share that server's connections.
 	address      string
 	siblingCount int

@@ -24,6 +24,8 @@ type destination struct {
 	mayMeetFence bool
 	// isCheckedByTrigger means that the statement needs no side check of its own.
 	isCheckedByTrigger bool
+	// readsReferences means that the statement names a reference table.
+	readsReferences bool
 }
 
 // decider chooses destinations by R25's table. It does no I/O.

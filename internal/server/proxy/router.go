@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -35,6 +36,8 @@ type routingState struct {
 	lastShard     int
 	lastWriteSide *side
 	insertions    []insertion
+	// totalWaitTime is the start of an R26 wait that no request to the source has followed yet.
+	totalWaitTime time.Time
 	// isAwaitingLock means that a cancel request applies to the router's own query.
 	isAwaitingLock bool
 	// lastShardScore is negative if lastShard has been a poor hint.

@@ -42,6 +42,7 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 		return errRetry
 	}
 	chosen.isCheckedByTrigger = s.isCheckedByTrigger(found, chosen)
+	chosen.readsReferences = found.plan.Has(route.ReadsReference)
 	isAttempt, err := s.beginAttempt(chosen)
 	if err != nil {
 		return err

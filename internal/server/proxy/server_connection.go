@@ -3,6 +3,7 @@ package proxy
 import (
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
@@ -89,6 +90,9 @@ type serverConnection struct {
 	// description translates the OIDs of a shard's database. arrayColumns applies to the current rows.
 	description  *source.Description
 	arrayColumns []int
+	// See confirmServer.
+	openTime             time.Time
+	hasCurrentReferences bool
 	// confirmedEpochs has, by shard, an epoch that the backend has shown its side to have reached.
 	confirmedEpochs map[int]uint32
 	// fencedOwnership is the result of a read that began while this connection to the source was open.
@@ -102,7 +106,7 @@ func newServerConnection(d *database, acquired *slot, connection *upstream.Conne
 	}
 	return &serverConnection{
 		database: d, slot: acquired, upstream: connection, socket: socket, status: pgwire.StatusIdle,
-		aliases: map[string]bool{}, confirmedEpochs: map[int]uint32{},
+		openTime: time.Now(), aliases: map[string]bool{}, confirmedEpochs: map[int]uint32{},
 		reader: pgwire.NewReader(pgwire.ReaderOptions{
 			BufferLength: serverBufferLength, MaxWholeLength: maxDescriptionLength,
 			WholeTypes: string([]byte{pgwire.ParameterDescription, pgwire.RowDescription, pgwire.ParameterStatus}),

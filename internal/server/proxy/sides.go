@@ -22,14 +22,14 @@ type ShardLocation struct {
 	Schema   string
 }
 
-// Streams waits for the split's streams.
+// Streams waits for the split's streams. A wait fails if the source may have lost a handoff, or is below one of epochs.
 type Streams interface {
 	// AwaitTotal returns once the total tables have what was committed before the call, except in heldTables (R26).
-	AwaitTotal(ctx context.Context) (heldTables []string, err error)
+	AwaitTotal(ctx context.Context, epochs []uint32) (heldTables []string, err error)
 	// ListHeldTables returns the tables of which the source holds back a row.
 	ListHeldTables(ctx context.Context) ([]string, error)
-	// AwaitReferences returns once each shard that is cut over has the reference tables as of the call.
-	AwaitReferences(ctx context.Context) error
+	// AwaitReferences returns once each of shards that is cut over has the reference tables as of the call. nil is all.
+	AwaitReferences(ctx context.Context, epochs []uint32, shards []int) error
 }
 
 // side is a place where the group's tables can be written: the source, or one shard's own tables. It is immutable.
@@ -108,6 +108,9 @@ func (p *Proxy) openSides() error {
 		created := newSide(shard, d, location.Schema, options)
 		p.shardSides, d.sides = append(p.shardSides, created), append(d.sides, created)
 		created.affinity = len(d.sides)
+	}
+	for _, d := range p.databases[1:] {
+		p.initializeReferenceState(d)
 	}
 	return nil
 }

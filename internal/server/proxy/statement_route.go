@@ -3,6 +3,7 @@ package proxy
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
@@ -66,6 +67,7 @@ func (s *session) newDecider() decider {
 
 func (s *session) tryStatement(subject *subject) (err error) {
 	routing, plan := &s.routing, subject.plan
+	routing.totalWaitTime = time.Time{}
 	routing.ownership, _ = s.proxy.source.Ownership.GetLast()
 	// A side check shows that a divided ownership is outdated. Nothing would show it for a read of the source.
 	usesGroup := plan.Kind != route.Source && plan.Kind != route.Tableless && subject.side == nil

@@ -100,11 +100,11 @@ type heldTables struct {
 }
 
 func (p *Proxy) initializeWaits() {
-	share := func(read func(Streams, context.Context) ([]string, error)) *source.SharedWait[*heldTables] {
+	share := func(read func(context.Context, []uint32) ([]string, error)) *source.SharedWait[*heldTables] {
 		return source.NewSharedWait(func() (*heldTables, error) {
 			held := &heldTables{readTime: time.Now()}
-			err := p.retryCatchUp(func(ctx context.Context) (err error) {
-				held.names, err = read(p.options.Streams, ctx)
+			err := p.retryCatchUp(func(ctx context.Context, epochs []uint32) (err error) {
+				held.names, err = read(ctx, epochs)
 				return err
 			})
 			if err == nil {
@@ -113,25 +113,29 @@ func (p *Proxy) initializeWaits() {
 			return held, err
 		})
 	}
-	p.waits.total, p.waits.heldTables = share(Streams.AwaitTotal), share(Streams.ListHeldTables)
-	p.waits.references = source.NewSharedWait(func() (*heldTables, error) {
-		return nil, p.retryCatchUp(p.options.Streams.AwaitReferences)
+	p.waits.total = share(func(ctx context.Context, epochs []uint32) ([]string, error) {
+		return p.options.Streams.AwaitTotal(ctx, epochs)
 	})
+	p.waits.heldTables = share(func(ctx context.Context, _ []uint32) ([]string, error) {
+		return p.options.Streams.ListHeldTables(ctx)
+	})
+	p.waits.references = p.shareReferenceWait(nil)
 }
 
 // retryCatchUp outlasts a handoff, a migration, a restart or a short repair.
-func (p *Proxy) retryCatchUp(catchUp func(context.Context) error) error {
+func (p *Proxy) retryCatchUp(catchUp func(ctx context.Context, epochs []uint32) error) error {
 	ctx, cancel := context.WithTimeout(p.lifetime, p.options.Limits.WaitTimeout)
 	defer cancel()
 	var firstErr error
 	for backoff := (wait.Backoff{MinDelay: minRetryDelay, MaxDelay: maxRetryDelay}); ; {
-		err := catchUp(ctx)
+		err := catchUp(ctx, p.source.Ownership.PeekLast().Epochs)
 		if firstErr == nil {
 			firstErr = err
 		}
 		if err == nil {
 			return nil
 		}
+		p.source.Ownership.StartCheck() // An abort may have made the epochs obsolete.
 		if !backoff.Sleep(ctx) {
 			return firstErr
 		}
@@ -187,6 +191,7 @@ func (s *session) awaitTotal(plan *route.Plan) error {
 	}
 	s.proxy.metrics.totalReadCount.Add(1)
 	for deadline := time.Now().Add(heldRowTimeout); ; {
+		s.routing.totalWaitTime = time.Now()
 		held, err := s.awaitStreams(s.proxy.waits.total)
 		if err != nil {
 			return err

@@ -144,6 +144,9 @@ func (g *OwnershipGuard) queryOwnership(ctx context.Context, connection *pgx.Con
 	if g.isInstalled {
 		err = connection.QueryRow(ctx, g.query, mayHaveHandedOff, options.MetadataSchema).
 			Scan(&read.Installation, &read.HasFence, &read.Epochs, &read.IsConfirmed)
+		if err == nil && !read.IsConfirmed && !read.HasFence {
+			read.IsConfirmed = !options.MayHaveHandedOff(true)
+		}
 		const undefinedTable, undefinedSchema = "42P01", "3F000"
 		if !slices.Contains([]string{undefinedTable, undefinedSchema}, pgwire.GetCode(err)) {
 			return read, err

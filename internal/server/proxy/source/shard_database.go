@@ -149,3 +149,11 @@ func (d *ShardDatabase) readDescription() (*Description, error) {
 	d.last.Store(read)
 	return read, nil
 }
+
+// ReadIncarnation returns a text that changes with each restart or restore. metadata is a shard's quoted schema.
+func (d *ShardDatabase) ReadIncarnation(metadata string) (incarnation string, err error) {
+	err = d.runQueries(func(ctx context.Context, connection *pgx.Conn) error {
+		return connection.QueryRow(ctx, "SELECT "+metadata+".get_incarnation()").Scan(&incarnation)
+	})
+	return incarnation, err
+}
