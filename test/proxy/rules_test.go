@@ -33,6 +33,10 @@ const rulesSchema = `CREATE FUNCTION add_note(id int8) RETURNS void LANGUAGE plp
 	INSERT INTO parts SELECT id, id, id FROM accounts;
 	ALTER TABLE boxes ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 	CREATE POLICY hidden ON boxes USING (false);
+	CREATE TABLE stamps (id bigserial PRIMARY KEY, account_id int8 NOT NULL);
+	CREATE FUNCTION hide_setting() RETURNS trigger LANGUAGE plpgsql
+		AS $$ BEGIN EXECUTE format('SELECT set_%s(%L, %L, false)', 'config', 'lock_timeout', '77s'); RETURN NULL; END $$;
+	CREATE TRIGGER hide_setting AFTER INSERT ON stamps FOR EACH ROW EXECUTE FUNCTION hide_setting();
 	SELECT setval('accounts_id_seq', 100), setval('shipments_id_seq', 100), setval('events_id_seq', 100)`
 
 // sqlClient runs texts in which {a} and {b} are accounts of two shards. Each also is the id of one of their shipments.
@@ -106,7 +110,7 @@ func TestRoutingRules(t *testing.T) {
 	t.Parallel()
 	c := createFreightServers(t)
 	runSQL(t, c.sourceURL, freightSchema+";"+rulesSchema)
-	tables := []string{"--colocate", "labels", "--colocate", "boxes", "--colocate", "parts"}
+	tables := []string{"--colocate", "labels", "--colocate", "boxes", "--colocate", "parts", "--colocate", "stamps"}
 	c.startNodes(false, append(tables, freightGroupFlags...)...)
 	runCase := func(name string, run func(client sqlClient)) {
 		t.Run(name, func(t *testing.T) {
@@ -141,6 +145,7 @@ func TestRoutingRules(t *testing.T) {
 	beforeStart.run("BEGIN", "SELECT count(*) FROM notes")
 	c.runCommand("start")
 	c.runCommand("wait", "--until", "ready")
+	runCase("a connection to the source changes owners", func(client sqlClient) { c.requireNoInheritedState(client.T) })
 	cutOver := []string{"cutover", "--relax-constraints", "--accept-unsupported-queries"}
 
 	runCase("transactions that are open during the cutover", func(reader sqlClient) {
@@ -158,6 +163,7 @@ func TestRoutingRules(t *testing.T) {
 		beforeStart.run("SELECT weight FROM shipments WHERE id = {a} => 1", "COMMIT",
 			"UPDATE shipments SET weight = 0 WHERE id = {a} => UPDATE 1")
 	})
+	runCase("a connection to a shard changes owners", func(client sqlClient) { c.requireNoInheritedState(client.T) })
 	runCase("a refusal applies nothing", func(client sqlClient) {
 		for _, refused := range []string{
 			"UPDATE shipments SET weight = 5 WHERE id = {b}", "INSERT INTO notes VALUES (2, 0)", "SELECT count(*) FROM shipments",

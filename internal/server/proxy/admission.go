@@ -38,7 +38,8 @@ func (s *session) admitStatement(messageType byte, statement *sqltext.Statement,
 		s.server.mayHaveRunPrepare = true
 	}
 	s.server.mayHaveSessionState = s.server.mayHaveSessionState || s.server.mayHaveRunPrepare ||
-		s.state.needsProbe || s.state.isPinnedForLife
+		s.state.needsProbe || s.state.isPinnedForLife || !s.routing.isActive ||
+		s.runsOpaqueCode(statement)
 	if err := s.prepareAliases(messageType, statement); err != nil {
 		return false, err
 	}

@@ -265,6 +265,9 @@ func (s *session) runQuery(chosen destination, sql string, arguments ...string) 
 	if sql != "" {
 		s.server.sendQuery(forRouting, sql, arguments...)
 		s.server.part.hasRun = true
+		// A lookup runs the table's policies.
+		s.server.mayHaveSessionState = s.server.mayHaveSessionState ||
+			s.runsOpaqueCode(s.proxy.statements.Classify([]byte(sql)))
 		s.server.requests.getTail().collectsRows = true
 	}
 	err := s.finishAttempt()

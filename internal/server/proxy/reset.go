@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 )
 
 const (
@@ -29,6 +32,7 @@ const (
 		WHEN 'NO_SHOW_ALL' <> ALL(pg_catalog.pg_settings_get_flags(name)) THEN false
 		ELSE pg_catalog.set_config(name, '', false) IS NULL END`
 	seedStatementName       = reservedPrefix + "seed"
+	sequencesStatementName  = reservedPrefix + "sequences"
 	deallocateStatementName = reservedPrefix + "deallocate"
 	// deallocateQuery removes the statements of SQL's PREPARE, and keeps those of the protocol.
 	deallocateQuery = `DO $$ DECLARE leaked record; BEGIN
@@ -45,7 +49,7 @@ var cleanupCommands = []pgwire.Parameter{
 	{Name: reservedPrefix + "cursors", Value: "CLOSE ALL"},
 	{Name: reservedPrefix + "channels", Value: "UNLISTEN *"},
 	{Name: reservedPrefix + "temporary", Value: "DISCARD TEMP"},
-	{Name: reservedPrefix + "sequences", Value: "DISCARD SEQUENCES"},
+	{Name: sequencesStatementName, Value: "DISCARD SEQUENCES"},
 }
 
 // The encoded parts of a reset. The others are prepared after its BEGIN, because a Parse can take a snapshot.
@@ -56,7 +60,11 @@ var (
 	resetUnlock                    = appendCall(nil, unlockStatementName)
 	resetDeallocate                = appendCall(nil, deallocateStatementName)
 	resetPreparation, resetCleanup = encodeReset()
+	shortReset                     = slices.Concat(resetBegin, pgwire.AppendStatementMessage(nil, pgwire.Close, ""),
+		appendCall(nil, sequencesStatementName), resetCommit)
 )
+
+const shortResetCommandCount = 3
 
 func encodeReset() (preparation, cleanup []byte) {
 	for _, statement := range append([]pgwire.Parameter{
@@ -96,8 +104,19 @@ func appendCall(output []byte, statementName string, arguments ...string) []byte
 	return pgwire.AppendEncoded(output, bind, &pgproto3.Execute{})
 }
 
-// sendReset replaces the state of the connection's last owner with the session's. It does not rely on the analysis of
-// what that owner's statements have done.
+// isPlanned reports whether a statement is of a kind that a shard can run, whose code the planner has therefore seen.
+func isPlanned(plan *route.Plan) bool {
+	return plan.Kind == route.Keyed || plan.Kind == route.Lookup || plan.Kind == route.Tableless ||
+		plan.Kind == route.Transaction && plan.Control != route.TwoPhase
+}
+
+func (s *session) runsOpaqueCode(statement *sqltext.Statement) bool {
+	return s.proxy.source.Catalog.GetEffects(statement).Flags&sqltext.RunsOpaqueCode != 0
+}
+
+// sendReset replaces the state of the connection's last owner with the session's. It relies on the analysis of that
+// owner's statements only if each isPlanned and has run no opaque code. Sequence values and the unnamed statement are
+// then all that can be left. RESET ALL would also remove the fence's proof, and make the next check run its queries.
 //
 // The reset is a transaction of its own, which a rollback of the client's cannot undo. It has no Sync: it then costs
 // no round trip and no packet, and if it fails, the server skips the client's batch.
@@ -108,10 +127,15 @@ func (s *session) sendReset() {
 	hasSameSettings := !server.mayHaveSessionState && bytes.Equal(server.replay, s.state.replay)
 	server.stateVersion, server.replay, server.mayHaveSessionState = s.state.version, s.state.replay, false
 	server.hasForeignSequenceValues = false
-	if !server.database.isSource() && server.lastOwner != nil && hasSameSettings &&
-		!s.proxy.source.Catalog.HasHadDynamicCode() {
-		// A shard runs only statements whose code the planner has seen, so it can rely on the analysis.
+	switch {
+	case server.lastOwner == nil || !hasSameSettings:
+	case !server.database.isSource():
 		server.hasForeignSequenceValues = true
+		return
+	case server.hasResetStatements && len(server.aliases) == 0:
+		// The source's next statement can be any, such as a VACUUM, which no command of the router may precede.
+		server.output = append(server.output, shortReset...)
+		server.expect(request{messageType: pgwire.Execute, origin: forReset, commandCount: shortResetCommandCount})
 		return
 	}
 	reset := request{messageType: pgwire.Execute, origin: forReset, commandCount: 2 + s.state.replayCount}

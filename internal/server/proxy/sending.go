@@ -66,6 +66,7 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 		found.plan.Kind == route.CrossShardRead && found.plan.Has(route.WritesSource)
 	server.query, server.part.hasRun = found.query, server.part.hasRun || found.plan.Kind > route.Setting ||
 		found.plan.Kind == route.Tableless
+	server.mayHaveSessionState = server.mayHaveSessionState || chosen.side.isSource() && !isPlanned(found.plan)
 	server.mayMoveRow = found.plan.Has(route.AssignsKey) && !chosen.side.isSource() &&
 		s.mayAssignOtherShard(chosen.side)
 	s.routing.endsImplicitBlock = !transaction.isExplicit && server.isBatchOpen && server.hasOwnCallInBatch &&

@@ -61,10 +61,16 @@ const definitionsQuery = `WITH trees(name, tree, needs_write) AS (
 				OR confupdtype NOT IN ('a', 'r', ' ')) cascades
 		JOIN pg_class parent ON parent.oid = inhparent JOIN pg_class child ON child.oid = inhrelid`
 
-// dynamicCodeQuery is true if any routine could run a PREPARE, however a statement reaches it.
-const dynamicCodeQuery = `SELECT EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+const dynamicRoutines = `pg_proc p JOIN pg_language l ON l.oid = prolang
 	WHERE p.oid >= 16384 AND pronamespace IS DISTINCT FROM to_regnamespace($1)
-		AND (lanname NOT IN ('internal', 'sql', 'plpgsql') OR prosrc ~* 'execute|prepare'))`
+		AND (lanname NOT IN ('internal', 'sql', 'plpgsql') OR prosrc ~* 'execute|prepare')`
+
+// dynamicCodeQuery is true if any routine could run a PREPARE, however a statement reaches it.
+const dynamicCodeQuery = "SELECT EXISTS (SELECT FROM " + dynamicRoutines + ")"
+
+// An immutable function in C is not opaque. Extensions have such overloads of max, replace and other common names.
+const allDefinitionsQuery = "SELECT *, false FROM (" + definitionsQuery + `) definitions
+	UNION ALL SELECT proname::text, '', false, true FROM ` + dynamicRoutines + " AND (lanname, provolatile) <> ('c', 'i')"
 
 // Catalog keeps the effects of the database's functions, views and triggers on a session, and the planner's catalog.
 //
@@ -169,7 +175,7 @@ func (c *Catalog) loadChanges(ctx context.Context, connection *pgx.Conn) error {
 		return err
 	}
 	c.hasHadDynamicCode.CompareAndSwap(false, hasDynamicCode)
-	rows, _ := connection.Query(ctx, definitionsQuery, schema) // CollectRows returns the error.
+	rows, _ := connection.Query(ctx, allDefinitionsQuery, schema) // CollectRows returns the error.
 	definitions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[sqltext.Definition])
 	if err != nil {
 		return err

@@ -1,15 +1,21 @@
 package sqltext
 
-import "slices"
+import (
+	"math/rand/v2"
+	"slices"
+)
 
 // sessionFlags are the flags that a statement gets from the code that it runs.
-const sessionFlags = MayChangeSession | PinsSession | ReadsSequenceState | MayWrite | ChangesLiteralSettings
+const sessionFlags = MayChangeSession | PinsSession | ReadsSequenceState | MayWrite | ChangesLiteralSettings |
+	RunsOpaqueCode
 
 // Definition is code in the database that a statement runs by mentioning Name.
 type Definition struct {
 	Name, Body string
 	// NeedsWrite marks a trigger, a default or a rule, which a read of the table does not run.
 	NeedsWrite bool
+	// IsOpaque marks a routine in another language than SQL and PL/pgSQL, or with dynamic SQL.
+	IsOpaque bool
 }
 
 type routineKey struct {
@@ -19,11 +25,15 @@ type routineKey struct {
 
 // Routines knows the effects on a session of the functions, views and triggers of a database. It is immutable.
 // Names have no schema, so objects of one name share their effects.
-type Routines struct{ effects map[routineKey]Effects }
+type Routines struct {
+	// id lets a cached Statement name its Routines without retaining them.
+	id      uint64
+	effects map[routineKey]Effects
+}
 
 // NewRoutines computes the effects of each definition and of all that it mentions.
 func NewRoutines(definitions []Definition) *Routines {
-	routines := &Routines{effects: map[routineKey]Effects{}}
+	routines := &Routines{id: rand.Uint64(), effects: map[routineKey]Effects{}}
 	bodies := make([]*Statement, len(definitions))
 	for i, definition := range definitions {
 		bodies[i] = ClassifyRoutine(definition.Body)
@@ -31,10 +41,13 @@ func NewRoutines(definitions []Definition) *Routines {
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for i, definition := range definitions {
-			added := routines.GetEffects(bodies[i])
+			added := routines.computeEffects(bodies[i])
 			added.Flags &= sessionFlags
 			if definition.NeedsWrite {
 				added.Flags &^= MayWrite // The statement has that flag already.
+			}
+			if definition.IsOpaque {
+				added.Flags |= RunsOpaqueCode
 			}
 			if len(bodies[i].SettingParameters) > 0 {
 				added.Flags |= PinsSession
@@ -53,11 +66,26 @@ func NewRoutines(definitions []Definition) *Routines {
 	return routines
 }
 
-// GetEffects returns the effects of a statement, with those of the code that it may run.
+type reachedEffects struct {
+	routinesID uint64
+	Effects
+}
+
+// GetEffects returns the effects of a statement, with those of the code that it may run. The caller must not change
+// their CustomSettings.
 func (r *Routines) GetEffects(statement *Statement) Effects {
 	if len(r.effects) == 0 {
 		return statement.Effects
 	}
+	reached := statement.reached.Load()
+	if reached == nil || reached.routinesID != r.id {
+		reached = &reachedEffects{r.id, r.computeEffects(statement)}
+		statement.reached.Store(reached)
+	}
+	return reached.Effects
+}
+
+func (r *Routines) computeEffects(statement *Statement) Effects {
 	var effects Effects
 	effects.Add(statement.Effects)
 	for _, name := range statement.Names {

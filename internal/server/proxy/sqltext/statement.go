@@ -1,7 +1,10 @@
 // Package sqltext classifies SQL by its text, without I/O.
 package sqltext
 
-import "slices"
+import (
+	"slices"
+	"sync/atomic"
+)
 
 // Flags are the properties of a text that the proxy acts on.
 type Flags uint16
@@ -29,6 +32,8 @@ const (
 	ChangesLiteralSettings
 	// Revokes means that the text has a REVOKE.
 	Revokes
+	// RunsOpaqueCode means that the text can reach a Definition with IsOpaque, so its other flags may be incomplete.
+	RunsOpaqueCode
 )
 
 // Effects is what running a text may do to its session.
@@ -71,6 +76,9 @@ type Statement struct {
 	SettingParameters []int
 	// ExecutedNames and DeallocatedNames have the prepared statements of each EXECUTE and DEALLOCATE, in order.
 	ExecutedNames, DeallocatedNames []string
+
+	// reached caches the last result of Routines.GetEffects.
+	reached atomic.Pointer[reachedEffects]
 }
 
 // getSize estimates the bytes that the Statement keeps allocated.
