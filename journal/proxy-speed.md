@@ -48,8 +48,9 @@ each, that is up to 43 s of CPU, and it falls into the seconds after the cutover
 | A shards' pool ended at its spare connections, and the hot shard's database built a backlog | It can grow to twice that |
 | One extension with C functions, even `pg_stat_statements`, made each change of owners on a shard a full reset with its `DO` block. `RESET ALL` also removes the fence's proof, so the next check ran its queries | Only a statement that reaches such a function by name, or through a trigger, default, view or policy, causes that |
 | With more clients than connections, nearly each transaction on the source had a full reset | After statements that a shard could have run, the reset has 3 commands instead of 11 |
+| The triggers of `prepare` use dynamic SQL and local settings. So after each write of a table with a derived shard key, or of its parent, the transaction's next statement first read `pg_settings`, and the connection's next owner got a full reset | The analysis ignores those two things in these functions |
 
-The last two rely on the analysis where the reset did not. It misses a function that only a constraint, an operator or a
+The two changes of the reset rely on the analysis where the reset did not. It misses a function that only a constraint, an operator or a
 cast calls, as it did already for those without dynamic SQL.
 
 Waiting briefly for a busy warm connection, instead of warming another, would add that wait to statements for good. It was
@@ -59,4 +60,4 @@ not built. `DISCARD SEQUENCES` still precedes a write on a connection that has c
 
 - The read deadline as a wake-up first also hid a client's write timeout, which is the same error.
 - The test of the short reset compared `pg_backend_pid()`. That function needs the source, so each session had a full
-  reset, and the test passed against a broken short one.
+  reset, and the test passed against a broken short one. When it still passed, that showed the cost of `prepare`'s triggers.

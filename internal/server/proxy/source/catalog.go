@@ -31,6 +31,11 @@ const fingerprintQuery = `SELECT coalesce(sum(hashtext(concat(version, ' ', obje
 	UNION ALL SELECT xmin, oid, confrelid FROM pg_constraint WHERE contype = 'f'
 	UNION ALL SELECT xmin, inhrelid, inhparent FROM pg_inherits) objects(version, object, relation)`
 
+// routineBody hides what the triggers of `prepare` set and execute. Their settings are local, and concern only the
+// connection that has written. Each later statement of a transaction would otherwise have to read pg_settings first.
+const routineBody = `CASE WHEN proname ~ '^tablesplit_(fill|correct)_' AND prosecdef AND prorettype = 'trigger'::regtype
+	THEN regexp_replace(prosrc, '\m(set_config|EXECUTE)\M', '', 'g') ELSE prosrc END`
+
 // The query deparses nothing, because that would wait for locks on tables. The body of an object that is stored parsed
 // is therefore only the relations and functions in its tree. A write to a view also writes to those relations.
 // The split's own functions keep only caches in settings.
@@ -43,7 +48,7 @@ const definitionsQuery = `WITH trees(name, tree, needs_write) AS (
 		UNION ALL SELECT relname, concat(polqual, polwithcheck), false
 			FROM pg_policy JOIN pg_class c ON c.oid = polrelid
 		UNION ALL SELECT relname, adbin::text, true FROM pg_attrdef JOIN pg_class c ON c.oid = adrelid)
-	SELECT proname::text, prosrc, false FROM pg_proc
+	SELECT proname::text, ` + routineBody + `, false FROM pg_proc
 		WHERE oid >= 16384 AND probin IS NULL AND pronamespace IS DISTINCT FROM to_regnamespace($1)
 	UNION ALL SELECT DISTINCT name, coalesce(quote_ident(proname) || '()',
 			CASE WHEN needs_write THEN 'UPDATE ' ELSE '' END || quote_ident(relname), ''),
@@ -63,7 +68,7 @@ const definitionsQuery = `WITH trees(name, tree, needs_write) AS (
 
 const dynamicRoutines = `pg_proc p JOIN pg_language l ON l.oid = prolang
 	WHERE p.oid >= 16384 AND pronamespace IS DISTINCT FROM to_regnamespace($1)
-		AND (lanname NOT IN ('internal', 'sql', 'plpgsql') OR prosrc ~* 'execute|prepare')`
+		AND (lanname NOT IN ('internal', 'sql', 'plpgsql') OR ` + routineBody + ` ~* 'execute|prepare')`
 
 // dynamicCodeQuery is true if any routine could run a PREPARE, however a statement reaches it.
 const dynamicCodeQuery = "SELECT EXISTS (SELECT FROM " + dynamicRoutines + ")"
