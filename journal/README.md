@@ -74,6 +74,8 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [prepare.md](prepare.md) | Derived shard keys, and one shard key per foreign key |
 | [proxy.md](proxy.md) | The proxy as a pooler |
 | [proxy-routing.md](proxy-routing.md) | The router, the side check, lookups and DDL (R25) |
+| [proxy-consistency.md](proxy-consistency.md) | Unique values, reference commits, `now()` and deadlocks across sides |
+| [proxy-speed.md](proxy-speed.md) | The proxy's roofline, wake-ups, cold backends and resets |
 | [query-planner.md](query-planner.md) | Proving that a statement needs one shard, and `queries` |
 | [postgresql-speed.md](postgresql-speed.md) | What a split costs PostgreSQL |
 | [cutover-collapse.md](cutover-collapse.md) | Why the cycle collapsed at 10,000 writes/s, its roofline, and the rollback under overload |
