@@ -132,10 +132,11 @@ func TestVirtualColumnIsAddedOnlyWithAReplicaIdentityThatAllowsIt(t *testing.T) 
 }
 
 // The shard has read the source's definition, and is building its indexes, when the migration builds another.
+// The load builds a small B-tree under a lock, and a hash index concurrently.
 func TestShardThatEndsItsLoadDuringAMigrationGetsItsIndex(t *testing.T) {
 	t.Parallel()
 	server := newPrivateServer(t)
-	s, shardsURL := newSource(t, server, shipmentsSetup+"; CREATE INDEX ON shipments (note)"), server.createDatabase(t)
+	s, shardsURL := newSource(t, server, shipmentsSetup+"; CREATE INDEX ON shipments USING hash (note)"), server.createDatabase(t)
 	cluster, shards := s.openCluster(shardsURL, shardCount), s.connect(shardsURL)
 	requireNoError(t, cluster.Prepare(s.ctx, s.topology))
 	s.exec(shards, `CREATE SEQUENCE gate; CREATE FUNCTION wait_for_gate() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN
