@@ -129,7 +129,11 @@ func runCycle(t *testing.T, source, shards *pgserver.Server, name string, comman
 	c.runPhase("prepare", "check", "start", "wait --until ready")
 	c.runPhase("cutover --relax-constraints --shards 0,1")
 	c.runPhase("cutover --relax-constraints")
+	// A transaction that alters several tables can deadlock with the load, on the unsplit database too.
 	c.runUnderLoad("the migration", func() { runMigration("alter") })
+	if name == "django" {
+		runMigration("alter-several")
+	}
 	c.runPhase("verify")
 	c.runPhase("rollback")
 	requireEqualRows(t, address.String(), unsplitURL)

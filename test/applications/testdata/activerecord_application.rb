@@ -42,10 +42,18 @@ class AddNotes < ActiveRecord::Migration[6.1]
   def up
     add_column :shipments, :note, :string, limit: 10
     change_column :shipments, :note, :string, limit: 40
+  end
+end
+
+class AddAndRemoveObsolete < ActiveRecord::Migration[6.1]
+  def up
     add_column :items, :obsolete, :integer
     remove_column :items, :obsolete
-    add_index :events, :kind
   end
+end
+
+class IndexKinds < ActiveRecord::Migration[6.1]
+  def up = add_index(:events, :kind)
 end
 
 class Carrier < ActiveRecord::Base; end
@@ -223,7 +231,8 @@ rescue StandardError => error
 end
 
 if ARGV == ["alter"]
-  ActiveRecord::Migrator.new(:up, [AddNotes.new("AddNotes", 2)], ActiveRecord::SchemaMigration).migrate
+  migrations = [AddNotes, AddAndRemoveObsolete, IndexKinds].each.with_index(2).map { |type, version| type.new(type.name, version) }
+  ActiveRecord::Migrator.new(:up, migrations, ActiveRecord::SchemaMigration).migrate
   exit
 elsif ARGV == ["create"]
   ActiveRecord::Schema.define(&SCHEMA)

@@ -273,17 +273,33 @@ if sys.argv[1:] == ["create"]:
             editor.create_model(model)
     Account.objects.bulk_create(Account(name=f"shared-{number}") for number in range(3))
     sys.exit()
-if sys.argv[1:] == ["alter"]:
+MIGRATIONS = {
+    "alter": [
+        [
+            migrations.AddField("shipment", "note", models.CharField(max_length=10, null=True, db_index=True)),
+            migrations.AlterField("shipment", "note", models.CharField(max_length=40, null=True, db_index=True)),
+        ],
+        [
+            migrations.AddField("item", "obsolete", models.IntegerField(null=True)),
+            migrations.RemoveField("item", "obsolete"),
+        ],
+        [migrations.AddIndex("event", models.Index(fields=["kind"], name="events_kind"))],
+    ],
+    "alter-several": [
+        [
+            migrations.AddField("shipment", "remark", models.TextField(null=True)),
+            migrations.AddField("item", "obsolete", models.IntegerField(null=True)),
+            migrations.RemoveField("item", "obsolete"),
+            migrations.AddIndex("event", models.Index(fields=["kind", "id"], name="events_kind_id")),
+        ],
+    ],
+}
+if sys.argv[1:]:
     MigrationRecorder(connection).ensure_schema()
-    migration = migrations.Migration("0002_notes", "__main__")
-    migration.operations = [
-        migrations.AddField("shipment", "note", models.CharField(max_length=10, null=True, db_index=True)),
-        migrations.AlterField("shipment", "note", models.CharField(max_length=40, null=True, db_index=True)),
-        migrations.AddField("item", "obsolete", models.IntegerField(null=True)),
-        migrations.RemoveField("item", "obsolete"),
-        migrations.AddIndex("event", models.Index(fields=["kind"], name="events_kind")),
-    ]
-    MigrationExecutor(connection).apply_migration(ProjectState.from_apps(apps), migration)
+    for number, operations in enumerate(MIGRATIONS[sys.argv[1]]):
+        migration = migrations.Migration(f"{sys.argv[1]}_{number}", "__main__")
+        migration.operations = operations
+        MigrationExecutor(connection).apply_migration(ProjectState.from_apps(apps), migration)
     sys.exit()
 print(json.dumps(list(STEPS)), flush=True)
 with ThreadPoolExecutor(4) as executor:
