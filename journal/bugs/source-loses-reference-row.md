@@ -12,5 +12,7 @@
 - **Rejected**, by reasoning: Only advancing the sequences misses `max(id) + 1`. A row trigger runs after the default has
   drawn its value. Refusing writes until the `Join` would refuse the very write that resolves a rejected row.
 - **Cost:** If the source restarts while a cut-over shard is down, those inserts wait for that shard.
-- **Not covered:** A restoration that fails does not stop the confirmation, because repeating a lost migration needs a
-  confirmed source. The `Join` then restores the rows, as before.
+- **Two more gaps**, found by an independent test: A `NOT VALID` foreign key did not count, so nothing was restored. And a
+  failed restoration, which is certain if the backup precedes a migration of the table, allowed inserts again. It must not
+  stop the confirmation, which that migration needs, so a flag now refuses them until the shard's `Join`:
+  `TestReferenceInsertsStayRefusedAfterAFailedRestoration`.

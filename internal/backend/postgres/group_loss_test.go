@@ -1,6 +1,7 @@
 package postgres_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -11,7 +12,9 @@ import (
 const carriersSetup = `
 CREATE TABLE carriers (id serial PRIMARY KEY, name text UNIQUE);
 CREATE TABLE rates (id int PRIMARY KEY);
-CREATE TABLE orders (id int PRIMARY KEY, account_id int NOT NULL, carrier_id int REFERENCES carriers);
+CREATE TABLE orders (id int PRIMARY KEY, account_id int NOT NULL, carrier_id int REFERENCES carriers, depot_id int);
+CREATE TABLE depots (id int PRIMARY KEY);
+ALTER TABLE orders ADD FOREIGN KEY (depot_id) REFERENCES depots NOT VALID;
 INSERT INTO carriers (name) VALUES ('old'); INSERT INTO rates VALUES (1)`
 
 const listCarriers = "SELECT string_agg(id || name, ' ' ORDER BY id) FROM carriers"
@@ -23,7 +26,7 @@ func newSplitWithLostCarriers(t *testing.T, oldName string) *orderSplit {
 	t.Parallel()
 	servers := &twoServerSplit{sourceServer: newPrivateServer(t), shardServer: requireServer(t, getSharedServer)}
 	servers.split = newSource(t, servers.sourceServer, carriersSetup)
-	s := (&orderSplit{split: servers.split, shardsURL: servers.shardServer.createDatabase(t)}).openGroup("carriers rates")
+	s := (&orderSplit{split: servers.split, shardsURL: servers.shardServer.createDatabase(t)}).openGroup("carriers rates depots")
 	s.total.DescribeGroup(s.topology)
 	s.run().runCutover(handoff.Request{RelaxConstraints: true})
 	s.exec(s.source, "UPDATE carriers SET name = $1", oldName)
@@ -31,7 +34,7 @@ func newSplitWithLostCarriers(t *testing.T, oldName string) *orderSplit {
 	servers.createStandby(servers.sourceServer)
 	s.startStreams()
 	s.exec(s.source, `UPDATE carriers SET name = 'renamed' WHERE id = 1;
-		INSERT INTO carriers (name) VALUES ('used'), ('unused'); UPDATE rates SET id = 2`)
+		INSERT INTO carriers (name) VALUES ('used'), ('unused'); UPDATE rates SET id = 2; INSERT INTO depots VALUES (7)`)
 	for _, shard := range s.shards {
 		s.waitForResult(shard, listCarriers, "1renamed 2used 3unused")
 	}
@@ -50,6 +53,7 @@ func TestWriteSidesRestoreTheReferenceRowsThatTheSourceHasLost(t *testing.T) {
 			"ORDER BY table_name, operation) FROM "+s.getShardMetadata(shard)+".lost_write",
 			"carriers put 1 (1,renamed), rates possible delete 1, rates put 2 (2)")
 	}
+	s.assertQuery(s.source, "SELECT id FROM depots", "7")
 	s.moveShards(false)
 	s.assertQuery(s.source, "SELECT name FROM orders JOIN carriers ON carriers.id = carrier_id", "used")
 	s.exec(s.source, "INSERT INTO carriers (name) VALUES ('next')")
@@ -68,6 +72,30 @@ func TestNewReferenceRowDoesNotTakeTheKeyOfALostOne(t *testing.T) {
 	for _, shard := range s.shards {
 		s.waitForResult(shard, listCarriers, "1old 2used 3unused 4next")
 	}
+}
+
+func TestReferenceInsertsStayRefusedAfterAFailedRestoration(t *testing.T) {
+	s := newSplitWithLostCarriers(t, "old")
+	holder, err := s.source.Begin(s.ctx)
+	requireNoError(t, err)
+	s.exec(holder, "LOCK carriers IN SHARE MODE")
+	s.waitUntil(func() error {
+		_, err := s.total.GetState(s.ctx)
+		return err
+	})
+	s.waitForResult(s.source, "SELECT count(*) FROM "+s.getMetadata()+".ownership "+
+		"WHERE confirmed_incarnation <> "+s.getMetadata()+".get_incarnation()", "0")
+	requireNoError(t, holder.Rollback(s.ctx))
+	const insert = "INSERT INTO carriers (name) VALUES ('next')"
+	if _, err := s.source.Exec(s.ctx, insert); err == nil || !strings.Contains(err.Error(), "TS002") {
+		t.Fatalf("the insert before the restoration returned error %v, expected TS002", err)
+	}
+	s.startStreams()
+	s.waitUntil(func() error {
+		_, err := s.source.Exec(s.ctx, insert)
+		return err
+	})
+	s.assertQuery(s.source, listCarriers, "1old 2used 3unused 4next")
 }
 
 func TestWriteSideKeepsAReferencedRowThatTheSourceRejects(t *testing.T) {

@@ -35,7 +35,8 @@ $body$;
 CREATE OR REPLACE FUNCTION {meta}.guard_reference_insert() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 BEGIN
-  IF EXISTS (SELECT FROM {meta}.ownership WHERE confirmed_incarnation <> (SELECT {meta}.get_incarnation()))
+  IF (EXISTS (SELECT FROM {meta}.ownership WHERE confirmed_incarnation <> (SELECT {meta}.get_incarnation()))
+      OR EXISTS (SELECT FROM {meta}.flag WHERE name ^@ 'lacks reference rows'))
     AND {meta}.is_own_session() IS NOT TRUE AND (SELECT has_fence FROM {meta}.store)
     AND TG_RELID IN (SELECT parent_root FROM {meta}.list_foreign_keys()) THEN
     RAISE 'the database was restarted or restored, and tablesplit has not yet compared reference table % with every '

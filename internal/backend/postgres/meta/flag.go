@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"strconv"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -29,6 +30,12 @@ const (
 	// FlagWidening is set in the total table until every table has a migration's wider column types. It halts the log.
 	FlagWidening StoreFlag = "widening"
 )
+
+// FormatLostReferencesFlag returns the flag that the total table has while it may lack reference rows that shard has.
+// guard_reference_insert() tests its prefix.
+func FormatLostReferencesFlag(shard int) StoreFlag {
+	return StoreFlag("lacks reference rows of shard " + strconv.Itoa(shard))
+}
 
 func (f StoreFlag) IsSet(ctx context.Context, s *Store, connection *pgx.Conn) (isSet bool, err error) {
 	err = connection.QueryRow(ctx, s.Expand("SELECT EXISTS (SELECT FROM {meta}.flag WHERE name = $1)"), string(f)).Scan(&isSet)

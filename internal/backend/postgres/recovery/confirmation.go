@@ -146,7 +146,9 @@ func (o *OwnershipConfirmer) confirmOwnership(ctx context.Context) (isConfirmed 
 	if len(confirmations) == 0 {
 		return false, err
 	}
-	o.restoreLostReferences(ctx, confirmations)
+	if err := o.restoreLostReferences(ctx, confirmations); err != nil {
+		return false, err
+	}
 	planner := sequencePlanner{confirmer: o, confirmations: confirmations, record: record, hasRecord: recordErr == nil}
 	sequenceSkips, commitErr := planner.planSkips(ctx)
 	if commitErr == nil {

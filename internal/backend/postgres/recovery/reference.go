@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
@@ -13,8 +14,8 @@ const referenceRestoreTimeout = 10 * time.Second
 // takes the key of a lost one. The write side with the highest cursor has every row that the others have.
 //
 // A failure does not stop the confirmation, because its cause, such as a lost migration, may need a confirmed table.
-// The shard's Join then restores the rows.
-func (o *OwnershipConfirmer) restoreLostReferences(ctx context.Context, confirmations []confirmation) {
+// A flag then keeps the inserts refused until the shard's Join has restored the rows.
+func (o *OwnershipConfirmer) restoreLostReferences(ctx context.Context, confirmations []confirmation) error {
 	var latest *shardHistory
 	for i := range confirmations {
 		peer := &confirmations[i].peer
@@ -24,12 +25,15 @@ func (o *OwnershipConfirmer) restoreLostReferences(ctx context.Context, confirma
 		}
 	}
 	if latest == nil || o.RestoreReferences == nil {
-		return
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, referenceRestoreTimeout)
+	restoreContext, cancel := context.WithTimeout(ctx, referenceRestoreTimeout)
 	defer cancel()
-	if err := o.RestoreReferences(ctx, latest.Shard); err != nil {
-		o.Store.Options.Logger.Warn("cannot restore the lost reference rows before the confirmation",
-			"shard", latest.Shard, "error", err)
+	err := o.RestoreReferences(restoreContext, latest.Shard)
+	if err == nil {
+		return nil
 	}
+	o.Store.Options.Logger.Warn("cannot restore the lost reference rows before the confirmation",
+		"shard", latest.Shard, "error", err)
+	return meta.ChangeFlags(ctx, o.Store, meta.FormatLostReferencesFlag(latest.Shard).BuildInsert())
 }

@@ -55,6 +55,12 @@ func (c *Copy) PrepareJoin(ctx context.Context, position uint64) (func(*meta.Tra
 	if apply.HasLostTotalCursor(state, jumps) {
 		return c.prepareJoinAfterLoss(ctx, state, position)
 	}
+	// An abandoned or rebuilt shard has nothing to restore.
+	if len(meta.ListOwnedShards(state)) == 0 {
+		if err := c.allowSourceInserts(ctx); err != nil {
+			return nil, err
+		}
+	}
 	expected, err := c.source.readShared(ctx, position)
 	if err != nil {
 		return nil, fmt.Errorf("read the reference tables for %s: %w", c.store.Name, err)

@@ -44,8 +44,16 @@ func (c *Copy) prepareJoinAfterLoss(
 			return nil, fmt.Errorf("restore the lost reference rows from %s: %w", c.store.Name, err)
 		}
 	}
+	if err := c.allowSourceInserts(ctx); err != nil {
+		return nil, err
+	}
 	expected, err := c.source.readVisible(ctx, nil, position)
 	return func(t *meta.Transaction) error { return c.replaceLostRows(ctx, t, expected.Values) }, err
+}
+
+// allowSourceInserts ends the refusal that follows a failed restoration from this copy.
+func (c *Copy) allowSourceInserts(ctx context.Context) error {
+	return meta.ChangeFlags(ctx, c.source.store, meta.FormatLostReferencesFlag(c.store.Shards[0]).BuildDelete())
 }
 
 // RestoreLostInserts gives the source the lost rows that shard has. Neither store has to be confirmed.
@@ -68,7 +76,7 @@ func (c *Copy) restoreLostInserts(ctx context.Context) error {
 	}
 	source := c.source.store
 	return source.Binder.ConnectBound(ctx, source.Pools.Application, func(connection *pgx.Conn, bound *meta.Binding) error {
-		foreignKeys, err := listValidForeignKeys(ctx, source, connection)
+		foreignKeys, err := listForeignKeys(ctx, source, connection, "true")
 		if err != nil {
 			return err
 		}
@@ -175,7 +183,7 @@ func (c *Copy) replaceLostRows(ctx context.Context, t *meta.Transaction, expecte
 func (c *Copy) checkChildren(ctx context.Context, t *meta.Transaction, parent *pgtable.Table) error {
 	const findOrphan = `SELECT ROW(%[1]s)::text FROM %[2]s child
 		WHERE num_nulls(%[1]s) = 0 AND NOT EXISTS (SELECT FROM %[3]s parent WHERE %[4]s) LIMIT 1`
-	foreignKeys, err := listValidForeignKeys(ctx, c.store, t.Connection)
+	foreignKeys, err := listForeignKeys(ctx, c.store, t.Connection, "is_valid")
 	if err != nil {
 		return err
 	}
@@ -197,7 +205,9 @@ func (c *Copy) checkChildren(ctx context.Context, t *meta.Transaction, parent *p
 	return nil
 }
 
-func listValidForeignKeys(ctx context.Context, store *meta.Store, connection *pgx.Conn) ([]pgddl.ForeignKey, error) {
-	query := store.Expand("SELECT * FROM {meta}.list_foreign_keys() WHERE is_valid")
+func listForeignKeys(
+	ctx context.Context, store *meta.Store, connection *pgx.Conn, condition string,
+) ([]pgddl.ForeignKey, error) {
+	query := store.Expand("SELECT * FROM {meta}.list_foreign_keys() WHERE " + condition)
 	return pgtable.QueryStructs[pgddl.ForeignKey](ctx, connection, query)
 }
