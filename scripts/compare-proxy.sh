@@ -8,12 +8,12 @@ set -euo pipefail
 # shellcheck source=scripts/postgresql-common.sh
 source "$(dirname "$0")/postgresql-common.sh"
 
-seconds="${RUN_SECONDS:-3}" warm_up_seconds="${WARM_UP_SECONDS:-1}" idle_client_count="${IDLE_CLIENT_COUNT:-10000}"
+seconds="${RUN_SECONDS:-2}" warm_up_seconds="${WARM_UP_SECONDS:-1}" idle_client_count="${IDLE_CLIENT_COUNT:-10000}"
 # The proxy's targets are the phases pooled (before `start`), streaming, cutover and rollback. See also measure_handoff.
 targets=" ${TARGETS:-direct pgbouncer pooled streaming handoff cutover rollback} "
 # A case is TRANSACTION:PROTOCOL:CLIENT_COUNT, and optionally :TRANSACTIONS_PER_SECOND. See write_transactions.
 read -d '' -ra cases <<<"${CASES:-read:simple:128 read:extended:128 read:prepared:128 write:extended:128:10000
-	write:prepared:128:10000 read:simple:1 by_id:simple:1 across:simple:1:20}" || true
+	read:simple:1 by_id:simple:1 across:simple:1:20}" || true
 row_count=200000 account_count=10000 handoff_rate="${HANDOFF_RATE:-10000}"
 
 mapfile -t cores < <(awk '/^Cpus_allowed_list/ { count = split($2, ranges, ",")
@@ -49,7 +49,8 @@ write_transactions() {
 	printf '%s\n' "${key[@]}" "$update" >"$directory/write.sql"
 	printf '%s\n' "${key[@]}" 'BEGIN;' "$read $by_key" "$update" 'COMMIT;' >"$directory/block.sql"
 	printf '%s\n' '\set id random(1, 500)' "$read;" >"$directory/by_id.sql"
-	printf '%s\n' "${key[@]}" "$read OR shipment_id = :id + 1;" >"$directory/across.sql"
+	# The read across shards has to wait for the write before it.
+	printf '%s\n' "${key[@]}" "$update" "$read OR shipment_id = :id + 1;" >"$directory/across.sql"
 }
 
 get_proxy_field() {
