@@ -50,8 +50,9 @@ each, that is up to 43 s of CPU, and it falls into the seconds after the cutover
 | With more clients than connections, nearly each transaction on the source had a full reset | After statements that a shard could have run, the reset has 3 commands instead of 11 |
 | The triggers of `prepare` use dynamic SQL and local settings. So after each write of a table with a derived shard key, or of its parent, the transaction's next statement first read `pg_settings`, and the connection's next owner got a full reset | The analysis ignores those two things in these functions |
 
-The two changes of the reset rely on the analysis where the reset did not. It misses a function that only a constraint, an operator or a
-cast calls, as it did already for those without dynamic SQL.
+The two changes of the reset rely on the analysis where the reset did not. At first that missed a function that only a
+constraint, an operator or a cast calls, and its setting reached the next client. Now one such function that can leave state
+makes every reset a full one.
 
 Waiting briefly for a busy warm connection, instead of warming another, would add that wait to statements for good. It was
 not built. `DISCARD SEQUENCES` still precedes a write on a connection that has changed owners.

@@ -146,6 +146,7 @@ func TestRoutingRules(t *testing.T) {
 	c.runCommand("start")
 	c.runCommand("wait", "--until", "ready")
 	runCase("a connection to the source changes owners", func(client sqlClient) { c.requireNoInheritedState(client.T) })
+	runCase("an operator changes a connection", func(client sqlClient) { c.requireNoStateOfOperator(client.T) })
 	cutOver := []string{"cutover", "--relax-constraints", "--accept-unsupported-queries"}
 
 	runCase("transactions that are open during the cutover", func(reader sqlClient) {

@@ -21,6 +21,10 @@ const (
 	maxNameLength     = 63
 )
 
+// implicitCalls has the dependencies by which a statement can run a routine that no name in it leads to.
+const implicitCalls = `pg_depend d WHERE refclassid = 'pg_proc'::regclass AND classid IN ('pg_operator'::regclass,
+	'pg_cast'::regclass, 'pg_constraint'::regclass, 'pg_class'::regclass, 'pg_trigger'::regclass)`
+
 // An OID of 16384 or more belongs to an object that initdb has not created.
 const fingerprintQuery = `SELECT coalesce(sum(hashtext(concat(version, ' ', object, ' ', relation))), 0) FROM (
 	SELECT xmin, oid, NULL::regclass FROM pg_proc WHERE oid >= 16384
@@ -29,6 +33,7 @@ const fingerprintQuery = `SELECT coalesce(sum(hashtext(concat(version, ' ', obje
 	UNION ALL SELECT xmin, oid, polrelid FROM pg_policy
 	UNION ALL SELECT xmin, oid, adrelid FROM pg_attrdef
 	UNION ALL SELECT xmin, oid, confrelid FROM pg_constraint WHERE contype = 'f'
+	UNION ALL SELECT xmin, objid, refobjid FROM ` + implicitCalls + ` AND classid <> 'pg_trigger'::regclass
 	UNION ALL SELECT xmin, inhrelid, inhparent FROM pg_inherits) objects(version, object, relation)`
 
 // routineBody hides what the triggers of `prepare` set and execute. Their settings are local, and concern only the
@@ -75,6 +80,9 @@ const dynamicCodeQuery = "SELECT EXISTS (SELECT FROM " + dynamicRoutines + ")"
 
 // An immutable function in C is not opaque. Extensions have such overloads of max, replace and other common names.
 const allDefinitionsQuery = "SELECT *, false FROM (" + definitionsQuery + `) definitions
+	UNION ALL SELECT '', quote_ident(proname) || '()', false, false FROM pg_proc p
+		WHERE p.oid >= 16384 AND (probin IS NULL OR provolatile = 'v') AND prorettype <> 'trigger'::regtype
+			AND pronamespace IS DISTINCT FROM to_regnamespace($1) AND p.oid IN (SELECT refobjid FROM ` + implicitCalls + `)
 	UNION ALL SELECT proname::text, '', false, true FROM ` + dynamicRoutines + " AND (lanname, provolatile) <> ('c', 'i')"
 
 // Catalog keeps the effects of the database's functions, views and triggers on a session, and the planner's catalog.

@@ -9,7 +9,8 @@ import (
 const sessionFlags = MayChangeSession | PinsSession | ReadsSequenceState | MayWrite | ChangesLiteralSettings |
 	RunsOpaqueCode
 
-// Definition is code in the database that a statement runs by mentioning Name.
+// Definition is code in the database that a statement runs by mentioning Name. If Name is empty, any statement may run
+// it, as through an operator or a constraint.
 type Definition struct {
 	Name, Body string
 	// NeedsWrite marks a trigger, a default or a rule, which a read of the table does not run.
@@ -80,6 +81,10 @@ func (r *Routines) GetEffects(statement *Statement) Effects {
 	reached := statement.reached.Load()
 	if reached == nil || reached.routinesID != r.id {
 		reached = &reachedEffects{r.id, r.computeEffects(statement)}
+		const mayLeaveState = MayChangeSession | PinsSession | RunsOpaqueCode
+		if r.effects[routineKey{}].Flags&mayLeaveState != 0 {
+			reached.Flags |= RunsOpaqueCode
+		}
 		statement.reached.Store(reached)
 	}
 	return reached.Effects
