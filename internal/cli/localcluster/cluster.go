@@ -33,6 +33,11 @@ type Options struct {
 	StartsPostgreSQL bool
 	// HasShardDatabases gives each shard on those servers a database, instead of a schema in its server's one database.
 	HasShardDatabases bool
+	// FavorsSource lets the splitters, the index and the shards' servers of a PostgreSQL cluster use only the CPU time
+	// that the other processes leave. That keeps their bursts out of the application's p99, as machines of their own
+	// would. It is off by default, because other programs could starve them: set it if nothing else runs on the
+	// machine. See journal/bulk-bursts.md.
+	FavorsSource bool
 	// Executable is the tablesplit binary. The default is the running one.
 	Executable string
 	// OldExecutable, if set, is the binary of each node until its UpgradeNode.

@@ -21,6 +21,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgserver"
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/system/process/priority"
 )
 
 // serverRolePrefix starts the role of a PostgreSQL server in nodes.json.
@@ -99,6 +100,23 @@ func (c *Cluster) newCommand(name string) (*exec.Cmd, error) {
 		attributes.Credential, command.SysProcAttr = command.SysProcAttr.Credential, attributes
 	}
 	return command, err
+}
+
+// setPriority applies Options.FavorsSource to the new process of a node or a server.
+func (c *Cluster) setPriority(name string, pid int) {
+	if !c.options.FavorsSource || len(c.listServers()) == 0 {
+		return
+	}
+	server, isServer := c.findServer(name)
+	isBackground := func(node config.Node) bool {
+		return node.Name == name && (node.HasRole(config.RoleSplitter) || node.HasRole(config.RoleSearch))
+	}
+	switch {
+	case isServer && server.Role == config.RoleSource:
+		priority.FavorChild(pid)
+	case isServer, slices.ContainsFunc(c.Config.Nodes, isBackground):
+		priority.DemoteChild(pid)
+	}
 }
 
 // ListChildren returns the ids of a process's children. It returns none on other systems than Linux.

@@ -65,6 +65,7 @@ func (c *Cluster) StartNode(name string) error {
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start node %s: %w", name, err)
 	}
+	c.setPriority(name, command.Process.Pid)
 	return c.recordProcess(name, command.Process.Pid, watchChild(command))
 }
 

@@ -146,6 +146,8 @@ const (
 	writesPerProcessor   = 8_000
 	generatorGCPercent   = 300
 	generatorUtilization = 0.7
+	// sqlWriteCost is the CPU time and the garbage of a SQL client's write, relative to one through the row API.
+	sqlWriteCost = 4
 	// These keep collections about a minute apart.
 	ballastBytesPerWrite, maxBallastBytes = 6 << 10, 512 << 20
 )
@@ -157,6 +159,9 @@ func configureRuntime(ctx context.Context, spec *workload.Spec, machineCount int
 	gcPercent := debug.SetGCPercent(generatorGCPercent)
 	ctx, cancel := context.WithCancel(ctx)
 	writeRate := int(spec.WritesPerSecond*max(1, spec.Burst.Factor)) / machineCount
+	if spec.SQLClients != nil {
+		writeRate *= sqlWriteCost
+	}
 	go priority.AdjustProcessors(ctx, priority.ProcessorOptions{MinCount: 2 + writeRate/writesPerProcessor, MaxUtilization: generatorUtilization})
 	// The collector counts this memory, which is never touched, as live. A collection holds up every client for about 40 ms.
 	ballast := make([]byte, min(writeRate*ballastBytesPerWrite, maxBallastBytes))

@@ -71,6 +71,7 @@ func (t *testbed) createCluster(ctx context.Context, options Options) (err error
 	local.Directory, local.Shards, local.SearchPartitions, local.Limits = t.directory, spec.Shards, spec.Cluster.SearchPartitions, spec.Cluster.Limits
 	local.Limits.LogRetention = spec.SourceLogRetention
 	local.NodeCounts, local.IsTemporary, local.IsProxied = spec.Cluster.Nodes, true, nemesis.NeedsNetwork(spec)
+	local.FavorsSource = !options.IgnoresTimeBounds
 	if spec.SQLClients != nil && spec.SQLClients.Proxy {
 		local.NodeCounts = map[config.Role]int{config.RoleProxy: 1}
 		maps.Copy(local.NodeCounts, spec.Cluster.Nodes)

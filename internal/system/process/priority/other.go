@@ -7,3 +7,9 @@ func FavorProcess() {}
 
 // DemoteProcess has an effect only on Linux.
 func DemoteProcess(int) {}
+
+// FavorChild has an effect only on Linux.
+func FavorChild(int) {}
+
+// DemoteChild has an effect only on Linux.
+func DemoteChild(int) {}

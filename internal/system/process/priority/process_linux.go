@@ -13,13 +13,27 @@ import (
 const shortTimeSlice = 300 * time.Microsecond
 
 // FavorProcess makes the process's threads preempt others when they wake. It gives them no larger share of the CPU.
-func FavorProcess() {
-	setThreadAttributes(func(attributes *unix.SchedAttr) { attributes.Runtime = uint64(shortTimeSlice) })
+func FavorProcess() { FavorChild(os.Getpid()) }
+
+// FavorChild is FavorProcess for the process with the given id, and for those that it starts afterward.
+func FavorChild(pid int) {
+	setThreadAttributes(pid, func(attributes *unix.SchedAttr) { attributes.Runtime = uint64(shortTimeSlice) })
+}
+
+// DemoteChild makes the process with the given id, and those that it starts afterward, give up their cores whenever
+// another thread wakes. Unlike a nice value, that also makes the kernel wake other threads on those cores.
+func DemoteChild(pid int) {
+	// The second pass finds the threads that a new process has started during the first.
+	for range 2 {
+		setThreadAttributes(pid, func(attributes *unix.SchedAttr) { attributes.Policy = unix.SCHED_IDLE })
+	}
 }
 
 // DemoteProcess raises the process's nice value to niceValue. Only a privileged process could lower it again.
 func DemoteProcess(niceValue int) {
-	setThreadAttributes(func(attributes *unix.SchedAttr) { attributes.Nice = max(attributes.Nice, int32(niceValue)) })
+	setThreadAttributes(os.Getpid(), func(attributes *unix.SchedAttr) {
+		attributes.Nice = max(attributes.Nice, int32(niceValue))
+	})
 	// The kernel may schedule each session as a group, within which alone the threads' values count.
 	if session, err := unix.Getsid(0); err == nil && session == os.Getpid() {
 		// It accepts one such change per 100 ms from all unprivileged processes together.
@@ -31,10 +45,10 @@ func DemoteProcess(niceValue int) {
 	}
 }
 
-// setThreadAttributes changes every thread, and later ones inherit the change.
+// setThreadAttributes changes every thread of a process, and later ones inherit the change.
 // It ignores errors, which a sandbox may return: the process is correct at any priority.
-func setThreadAttributes(change func(*unix.SchedAttr)) {
-	threads, _ := os.ReadDir("/proc/self/task")
+func setThreadAttributes(pid int, change func(*unix.SchedAttr)) {
+	threads, _ := os.ReadDir("/proc/" + strconv.Itoa(pid) + "/task")
 	for _, thread := range threads {
 		if id, err := strconv.Atoi(thread.Name()); err == nil {
 			if attributes, err := unix.SchedGetAttr(id, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
