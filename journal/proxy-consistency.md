@@ -24,10 +24,14 @@ A computed value cannot be locked. For a generated key it is refused. For a rela
 `ON CONFLICT`, whose purpose is to see the other row. `lower`, `upper`, `btrim` and `md5` of a constant are evaluated on the
 server first: doing that in Go would be wrong under a Turkish locale.
 
-Not fixed: an explicit value that another shard's sequence issues later, or has issued to an uncommitted row. One server
-would fail the later insert. I considered refusing a value in the unissued part of another shard's range. The ranges cover
-nearly all of `bigint`, so that refuses every application with random or time-based ids. Advancing that sequence past the
-value would exhaust its range for the same applications.
+A value such as `max(id) + 1` is in no row yet, but another shard's sequence issues it next. Refusing the whole unissued part
+of other shards' ranges would refuse every application with random or time-based ids, since the ranges cover nearly all of
+`bigint`. Advancing that sequence would exhaust its range for the same applications. So only the next 2^32 values of a
+sequence that is in use are refused.
+
+Not fixed: a value that another shard has generated for a row that is still uncommitted. Generated values take no lock. Refusing
+every issued value would forbid deleting a row and inserting it under another shard key. Waiting for that server's open
+transactions would wait for the client's own, and for any report.
 
 ## Reference tables
 

@@ -92,6 +92,14 @@ func TestTransactionsOnDifferentSides(t *testing.T) {
 			"UPDATE shipments SET id = 60 WHERE id = {b} + 36 AND account_id = {b} => UPDATE 1",
 			"UPDATE shipments SET id = 60 WHERE id = {a} + 36 AND account_id = {a} => TS005")
 	})
+	runCase("an explicit id is not one that another shard will issue", func(client, _ sqlClient) {
+		const insert = "INSERT INTO shipments (id, account_id) VALUES (%s, %s)"
+		next := client.query("INSERT INTO shipments (account_id) VALUES ({a}) RETURNING id + 1")
+		client.run(fmt.Sprintf(insert, next, "{b}")+" => TS005", fmt.Sprintf(insert, next, "{source}")+" => TS005",
+			"BEGIN", fmt.Sprintf(insert, next, "{a}")+" => INSERT 0 1", "ROLLBACK")
+		issued := client.query("DELETE FROM shipments WHERE account_id = {a} AND id = " + next + " - 1 RETURNING id")
+		client.run(fmt.Sprintf(insert, issued, "{b}") + " => INSERT 0 1")
+	})
 	runCase("an update that keeps its id does not wait for the total table", func(client, _ sqlClient) {
 		c.runCommand("pause", "total")
 		defer c.runCommand("resume", "total")
@@ -191,14 +199,12 @@ func TestTransactionsOnDifferentSides(t *testing.T) {
 		c.runCommand("resume", "shard/1")
 		client.requireAvailable(read, "6")
 	})
-	// The total table then holds back a row.
-	runCase("known bug: a sequence issues an id that another shard was given", func(client, _ sqlClient) {
-		const insert = "INSERT INTO shipments (id, account_id) VALUES (%s, %s) RETURNING id"
-		next := client.query(fmt.Sprintf(insert, "DEFAULT", "{a}") + " + 1")
-		client.requireAvailable(fmt.Sprintf(insert, next, "{b}"), next)
-		if actual := client.query(fmt.Sprintf(insert, "DEFAULT", "{a}")); actual != next {
-			client.Fatalf("the insert returned %s, not the duplicate %s: remove the known issue", actual, next)
-		}
+	runCase("known bug: an explicit id repeats a generated one that is uncommitted", func(first, second sqlClient) {
+		first.run("BEGIN")
+		id := first.query("INSERT INTO shipments (account_id) VALUES ({a}) RETURNING id")
+		// Once the second insert waits or fails, remove the known issue.
+		second.requireAvailable("INSERT INTO shipments (id, account_id) VALUES ("+id+", {b})", "INSERT 0 1")
+		first.run("ROLLBACK")
 	})
 	// As after a restore from before the split, the source has no metadata, and no node can repair that.
 	c.stopNodes(config.RoleSplitter, config.RoleGateway)

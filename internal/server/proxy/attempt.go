@@ -136,7 +136,7 @@ func (s *session) beginAttempt(chosen destination) (hasRequests bool, err error)
 	if err := s.confirmServer(chosen); err != nil {
 		return false, err
 	}
-	if slices.Equal(chosen.shards, everyShard) {
+	if chosen.needsFence || slices.Equal(chosen.shards, everyShard) {
 		if err := s.confirmFence(); err != nil {
 			return false, err
 		}

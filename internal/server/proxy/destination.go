@@ -24,6 +24,8 @@ type destination struct {
 	mayMeetFence bool
 	// isCheckedByTrigger means that the statement needs no side check of its own.
 	isCheckedByTrigger bool
+	// needsFence means that it reads the undivided source without a side check. See confirmFence.
+	needsFence bool
 	// readsReferences means that the statement names a reference table.
 	readsReferences bool
 }
@@ -60,6 +62,7 @@ func (d decider) chooseUndivided(plan *route.Plan) destination {
 	chosen := destination{
 		side: d.source, binds: d.hasSnapshot || plan.Has(changesShard|route.WritesSource), mayWrite: isOpaque(plan),
 		mayMeetFence: plan.Kind != route.Source && (plan.Has(changesShard) || isOpaque(plan)),
+		needsFence:   plan.Has(route.ReadsShard) && d.ownership.HasFence,
 	}
 	if plan.Has(changesShard) && d.ownership.HasFence {
 		chosen.shards, chosen.mayMeetFence = everyShard, false

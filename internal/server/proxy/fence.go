@@ -33,7 +33,7 @@ func (s *session) isGuardedByFence(plan *route.Plan) bool {
 	return canRetry && plan.Has(changesShard) && (plan.Kind == route.Keyed || plan.Kind == route.Lookup)
 }
 
-// confirmFence precedes a check of all shards on the session's server connection. A source that was restored from
+// confirmFence precedes a read or a check of all shards on the session's server connection. A source that was restored from
 // before its fence would pass that check. A restore ends every connection, so one read of the ownership after the
 // connection was opened rules that out.
 func (s *session) confirmFence() error {

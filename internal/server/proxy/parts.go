@@ -9,6 +9,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/source"
 )
 
 // A transaction has a part on each connection that it has used. One of them is the session's server, and gets the
@@ -167,23 +168,28 @@ func (p *Proxy) sizeShardPool(d *database) error {
 }
 
 // describeDatabase gives a connection to a shards' database the OIDs that it has to translate.
-func (s *session) describeDatabase(server *serverConnection) error {
-	catalog := server.database.catalog
-	if catalog == nil {
-		return nil
+func (s *session) describeDatabase(server *serverConnection) (err error) {
+	if catalog := server.database.catalog; catalog != nil {
+		server.description, err = s.getDescription(catalog)
 	}
-	description := catalog.GetDescription()
-	if !catalog.IsCurrent(description) {
-		err := s.runUnlocked(func() (err error) {
-			description, err = catalog.ReadDescription()
-			return err
-		})
-		if err != nil {
-			return cmp.Or(s.failure, errors.Join(errRetry, err))
-		}
+	return err
+}
+
+// getDescription returns the last one with an error.
+func (s *session) getDescription(catalog *source.ShardDatabase) (*source.Description, error) {
+	last := catalog.GetDescription()
+	if catalog.IsCurrent(last) {
+		return last, nil
 	}
-	server.description = description
-	return nil
+	var read *source.Description
+	err := s.runUnlocked(func() (err error) {
+		read, err = catalog.ReadDescription()
+		return err
+	})
+	if err != nil {
+		return last, cmp.Or(s.failure, errors.Join(errRetry, err))
+	}
+	return read, nil
 }
 
 // activate makes a parked connection the server of a session that has none.

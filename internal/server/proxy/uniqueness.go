@@ -76,7 +76,10 @@ func (s *session) requireUniqueValues(found *subject, chosen destination) error 
 	}
 	rights, hadState := make([]tableRights, len(written)), s.hasAnyState()
 	for index := range written {
-		var err error
+		err := s.requireUnreservedValues(&written[index], chosen.side)
+		if err != nil {
+			return err
+		}
 		if rights[index], err = s.lockValues(&written[index]); err != nil {
 			return err
 		}

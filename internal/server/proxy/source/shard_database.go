@@ -22,7 +22,7 @@ const objectsQuery = `SELECT t.oid, 0::int2, typcategory = 'A',
 	WHERE nspname = ANY($1) AND relkind IN ('r', 'p') AND attnum > 0 AND NOT attisdropped`
 
 // rangesQuery lists the sequences that a column in the schemas $1 owns, or calls in its default.
-const rangesQuery = `SELECT DISTINCT nspname::text, relname::text, attname::text, seqmin, seqmax FROM (
+const rangesQuery = `SELECT DISTINCT nspname::text, relname::text, attname::text, seqmin, seqmax, seqrelid FROM (
 		SELECT objid, refobjid, refobjsubid FROM pg_depend
 			WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype IN ('a', 'i')
 		UNION ALL SELECT refobjid, adrelid, adnum FROM pg_depend JOIN pg_attrdef d ON d.oid = objid
@@ -40,6 +40,7 @@ type ObjectID struct {
 type SequenceRange struct {
 	Schema, Table, Column string
 	Minimum, Maximum      int64
+	OID                   uint32
 }
 
 // Description is the part of a shard database's catalog that the proxy needs. It is immutable.
@@ -156,4 +157,12 @@ func (d *ShardDatabase) ReadIncarnation(metadata string) (incarnation string, er
 		return connection.QueryRow(ctx, "SELECT "+metadata+".get_incarnation()").Scan(&incarnation)
 	})
 	return incarnation, err
+}
+
+// ReadLastValue returns nil for a sequence that has issued no value.
+func (d *ShardDatabase) ReadLastValue(sequenceOID uint32) (value *int64, err error) {
+	err = d.runQueries(func(ctx context.Context, connection *pgx.Conn) error {
+		return connection.QueryRow(ctx, "SELECT pg_sequence_last_value($1::oid)", sequenceOID).Scan(&value)
+	})
+	return value, err
 }
