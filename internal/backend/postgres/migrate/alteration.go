@@ -24,10 +24,15 @@ type alteration struct {
 	wasAltered, hasRunScript bool
 }
 
-func (a *alteration) begin(ctx context.Context, checkCurrent checkFunc) (err error) {
+func (a *alteration) begin(ctx context.Context, checkCurrent checkFunc) error {
 	if _, err := a.connection.Exec(ctx, pgddl.BeginInstallation); err != nil {
 		return err
 	}
+	return a.readState(ctx, checkCurrent)
+}
+
+// readState follows the lock of a transaction.
+func (a *alteration) readState(ctx context.Context, checkCurrent checkFunc) (err error) {
 	if err := checkCurrent(ctx); err != nil {
 		return err
 	}

@@ -101,13 +101,19 @@ func (m Migrator) alterStores(
 	if err != nil {
 		return err
 	}
-	return meta.ForEachStore(stores, func(_ int, store *meta.Store) (err error) {
-		blueprint := pgddl.NewBlueprint(pgtable.FromDefinition(next.Definition()))
-		if m.cluster.Total != nil {
-			if blueprint, err = (tabledef.TableDefinition{Store: store}).ReadBlueprint(ctx); err != nil {
+	// Every shard has one blueprint, and every combined copy another.
+	blueprints := map[bool]*pgddl.Blueprint{}
+	for _, store := range stores {
+		if m.cluster.Total == nil {
+			blueprints[store.HasLog()] = pgddl.NewBlueprint(pgtable.FromDefinition(next.Definition()))
+		} else if blueprints[store.HasLog()] == nil {
+			if blueprints[store.HasLog()], err = (tabledef.TableDefinition{Store: store}).ReadBlueprint(ctx); err != nil {
 				return err
 			}
 		}
+	}
+	return meta.ForEachStore(stores, func(_ int, store *meta.Store) (err error) {
+		blueprint := blueprints[store.HasLog()]
 		var a copyAlteration
 		err = conn.RetryWhileLocked(ctx, func() error {
 			return store.Pools.Connect(ctx, store.Pools.Sink, func(connection *pgx.Conn) error {

@@ -23,8 +23,13 @@ type copyAlteration struct {
 	changesColumns bool
 }
 
+// run excludes the other shards of its database only while it changes an object that they share. The streams wait for the
+// last shard, and a database can have dozens.
 func (a *copyAlteration) run(ctx context.Context, checkCurrent checkFunc) error {
-	if err := a.begin(ctx, checkCurrent); err != nil || !a.isInstalled {
+	if err := a.installer.BeginCreation(ctx); err != nil {
+		return err
+	}
+	if err := a.readState(ctx, checkCurrent); err != nil || !a.isInstalled {
 		return err
 	}
 	if err := a.installer.CreateTypes(ctx); err != nil {
@@ -36,7 +41,10 @@ func (a *copyAlteration) run(ctx context.Context, checkCurrent checkFunc) error 
 	if err := a.installer.BuildIdentityIndexes(ctx); err != nil {
 		return err
 	}
-	if err := a.begin(ctx, checkCurrent); err != nil {
+	if err := a.installer.BeginAlteration(ctx); err != nil {
+		return err
+	}
+	if err := a.readState(ctx, checkCurrent); err != nil {
 		return err
 	}
 	members, err := a.readMembers(ctx)

@@ -146,10 +146,17 @@ func (m memberState) hasOtherValues(source memberState) bool {
 	})
 }
 
+func isSamePlainColumn(a, b pgtable.Column) bool {
+	return a.Name == b.Name && a.SQLType == b.SQLType && a.Generated == "" && b.Generated == ""
+}
+
 // alterMembers gives each of members the source's columns. It returns Halted if one then has others as well.
 func (a *copyAlteration) alterMembers(ctx context.Context, members []memberState) error {
 	for index, source := range a.sourceMembers {
 		own := members[index].Table
+		if slices.EqualFunc(own.Columns, source.Columns, isSamePlainColumn) {
+			continue
+		}
 		if err := a.installer.WidenColumns(ctx, own); err != nil {
 			return err
 		}

@@ -10,6 +10,9 @@ import (
 // A migration is one transaction on the source. On a write side, whatever decides how a write behaves must therefore
 // change in the transaction that changes the columns. Only what reads every row is left for Synchronize.
 
+// BeginAlteration starts the transaction that ends with ApplyWithoutScan.
+func (i *Installer) BeginAlteration(ctx context.Context) error { return i.beginPhase(ctx, PhaseAccess) }
+
 // BuildIdentityIndexes builds the unique indexes of PhaseTable, outside a transaction. A table that gets a virtual
 // column needs one as its replica identity. An index on a new column fails, and is left for Synchronize.
 func (i *Installer) BuildIdentityIndexes(ctx context.Context) error {
