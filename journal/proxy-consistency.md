@@ -84,4 +84,4 @@ A later test restored the source from before the cutover, and promoted a lagging
 |---|---|---|
 | A proxy that started without the controllers wrote to the restored source, and lost 98 of 98 writes | It took the empty controller state for "no handoff yet" | It asks the shards. A file on the proxy's disk would fail for a new proxy, and refusing outright would stop a plain pooler |
 | Reads across shards returned the restored rows | R26's wait took the list of cut-over shards from the source itself, which had none | The wait gets the proxy's epochs. It is repeated on a connection that is younger than it |
-| A promoted shard served an old reference row for up to 3.6 s | Nothing compared its cursor with the source | The first join on each connection compares the server's incarnation, and waits for the stream after a change. A wait per connection would fail joins whenever the pool grows while a splitter is down |
+| A promoted shard served an old reference row for up to 3.6 s | Nothing compared its cursor with the source | The first join or write on each connection compares the server's incarnation, and waits for the stream after a change. A wait per connection would fail joins whenever the pool grows while a splitter is down. I first covered only statements that name a reference table, and missed triggers, foreign keys and policies |

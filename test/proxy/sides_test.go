@@ -24,7 +24,7 @@ const sidesSchema = `ALTER TABLE accounts ADD name text UNIQUE;
 	CREATE TABLE secrets (id bigserial PRIMARY KEY, account_id int8 NOT NULL);
 	INSERT INTO secrets SELECT id, id FROM accounts;
 	ALTER TABLE secrets ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
-	CREATE POLICY write_only ON secrets FOR INSERT WITH CHECK (true);
+	CREATE POLICY write_only ON secrets FOR INSERT WITH CHECK (EXISTS (TABLE carriers));
 	CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NOTIFY events; RETURN NULL; END $$;
 	CREATE TRIGGER announce AFTER UPDATE ON events FOR EACH ROW EXECUTE FUNCTION announce();
 	SELECT setval('accounts_id_seq', 5000), setval('shipments_id_seq', 5000), setval('events_id_seq', 5000)`
@@ -189,17 +189,19 @@ func TestTransactionsOnDifferentSides(t *testing.T) {
 		client.requireAvailable("SELECT count(*) FROM shipments s, carriers c WHERE account_id = {a} AND rate < 0", "0")
 		// As after a failover, the shard lacks a change, has a new incarnation, and has lost its connections.
 		c.runCommand("pause", "shard/1")
-		runSQL(client.T, c.sourceURL, "UPDATE carriers SET rate = 6")
+		runSQL(client.T, c.sourceURL, "UPDATE carriers SET rate = 6; INSERT INTO carriers VALUES (2, 0)")
 		restarted := c.shards.GetURL("shards_1")
 		runSQL(client.T, restarted, "ALTER SEQUENCE "+pgroute.GetMetadataSchema("shard_1", "shipments")+".probe INCREMENT 1")
 		runSQL(client.T, restarted, terminateApplication)
 		client = sqlClient{client.T, c.connect(c.proxyURLs[0])}
 		client.requireAvailable("SELECT count(*) FROM accounts WHERE id = {a}", "1")
-		client.run(read + " => TS002")
+		client.run(read+" => TS002", "INSERT INTO shipments (account_id, carrier_id) VALUES ({a}, 2) => TS002",
+			"SELECT FROM secrets WHERE account_id = {a} => TS002")
 		c.runCommand("resume", "shard/1")
 		client.requireAvailable(read, "6")
 	})
 	runCase("known bug: an explicit id repeats a generated one that is uncommitted", func(first, second sqlClient) {
+		first.requireAvailable("UPDATE accounts SET balance = 0 WHERE id = {a}", "UPDATE 1")
 		first.run("BEGIN")
 		id := first.query("INSERT INTO shipments (account_id) VALUES ({a}) RETURNING id")
 		// Once the second insert waits or fails, remove the known issue.

@@ -26,7 +26,7 @@ type destination struct {
 	isCheckedByTrigger bool
 	// needsFence means that it reads the undivided source without a side check. See confirmFence.
 	needsFence bool
-	// readsReferences means that the statement names a reference table.
+	// readsReferences means that the statement may read a reference table, as a trigger or a foreign key does.
 	readsReferences bool
 }
 

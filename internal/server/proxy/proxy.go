@@ -163,6 +163,9 @@ func New(options Options) (*Proxy, error) {
 	if len(options.Shards) > 0 {
 		p.goroutines.Go(func() { p.detectDeadlocks(ctx) })
 	}
+	if len(options.Group.ReferenceTables) > 0 {
+		p.goroutines.Go(func() { p.confirmReferencesEarly(ctx) })
+	}
 	return p, nil
 }
 

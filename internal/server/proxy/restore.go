@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/source"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 // A restore or a failover can take from a sink what a stream had given it: the shards' rows from the source, or reference
@@ -40,6 +41,25 @@ func (p *Proxy) shareReferenceWait(shards []int) *source.SharedWait[*heldTables]
 			return p.options.Streams.AwaitReferences(ctx, epochs, shards)
 		})
 	})
+}
+
+// confirmReferencesEarly spares the first statements after a cutover their wait for the stream.
+func (p *Proxy) confirmReferencesEarly(ctx context.Context) {
+	for wait.Sleep(ctx, spareInterval) {
+		for _, d := range p.databases[1:] {
+			state := &d.references
+			if p.source.Ownership.PeekLast().Installation == 0 || state.currentIncarnation.Load() != nil {
+				continue
+			}
+			incarnation, isDone, err := state.incarnations.Await(ctx.Done())
+			if !isDone || err != nil {
+				continue
+			}
+			if _, isDone, err = state.catchUps.Await(ctx.Done()); isDone && err == nil {
+				state.currentIncarnation.CompareAndSwap(nil, &incarnation)
+			}
+		}
+	}
 }
 
 // confirmServer precedes a request on the session's server connection, which is to chosen.side.

@@ -42,7 +42,8 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 		return errRetry
 	}
 	chosen.isCheckedByTrigger = s.isCheckedByTrigger(found, chosen)
-	chosen.readsReferences = found.plan.Has(route.ReadsReference)
+	chosen.readsReferences = found.plan.Has(route.ReadsReference|route.WritesShard) &&
+		len(s.proxy.options.Group.ReferenceTables) > 0
 	isAttempt, err := s.beginAttempt(chosen)
 	if err != nil {
 		return err

@@ -71,8 +71,8 @@ type Table struct {
 	// UniqueKeys has the primary key first.
 	UniqueKeys  []UniqueKey
 	ForeignKeys []ForeignKey
-	// UsesStartTime means that a trigger calls now().
-	UsesStartTime bool
+	// UsesStartTime means that a trigger calls now(). MayReadReference means that a policy may read a reference table.
+	UsesStartTime, MayReadReference bool
 
 	// locators has the ways to find a row's shard, best first. NewCatalog sets it.
 	locators []locator

@@ -27,6 +27,9 @@ func (a *analysis) openTable(name *ast.RangeVar, event Event) *relation {
 		a.plan.Tables = append(a.plan.Tables, table)
 	}
 	a.plan.Flags |= table.getFlags(event)
+	if table.MayReadReference {
+		a.plan.Flags |= ReadsReference
+	}
 	if event != OnRead && table.UsesStartTime {
 		a.plan.Flags |= UsesStartTime
 	}

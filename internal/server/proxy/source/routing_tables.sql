@@ -52,6 +52,8 @@ SELECT json_agg(json_build_object(
     SELECT FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid WHERE tgrelid = tables.oid
       AND prosrc ~* '\m((now|transaction_timestamp)\s*\(|current_time|localtime)'
       AND pronamespace::regnamespace::text !~ '^"?tablesplit_'),
+  'MayReadReference', EXISTS (
+    SELECT FROM pg_policy WHERE polrelid = tables.oid AND concat(polqual, polwithcheck) ~ ':relid |:funcid [0-9]{5}'),
   'UniqueKeys', (
     SELECT json_agg(json_build_object('Name', relname, 'Columns', (
       SELECT json_agg(attname ORDER BY position) FROM unnest(indkey::int2[]) WITH ORDINALITY numbers(number, position)
