@@ -129,6 +129,8 @@ type Catalog struct {
 	keyColumn *Column
 	objects   map[objectKey][]Object
 	reach     map[codeKey]reach
+	// usedByGroup has the names in the group's functions and in those that they call. The shards get such objects too.
+	usedByGroup map[codeKey]bool
 }
 
 // NewCatalog returns the Catalog of the tables of a group in schema, and takes ownership of them.

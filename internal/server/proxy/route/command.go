@@ -252,7 +252,7 @@ func (a *analysis) checkDDLTarget(node ast.Node) (visitsChildren bool) {
 		names = append([]string{""}, a.getNames(target)...)
 	}
 	for i := 1; i < len(names) && a.plan.Kind != Refused; i++ {
-		if !a.isInGroup(names[i-1], names[i]) {
+		if !a.isInGroup(names[i-1], names[i]) && !a.catalog.isUsedByGroup(names[i]) {
 			continue
 		}
 		a.plan.Kind = GroupDDL

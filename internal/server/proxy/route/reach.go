@@ -119,6 +119,7 @@ func (c *Catalog) computeReach(code []Code) {
 	for i := range code {
 		summaries[i] = summarize(readLexemes(lexer{text: code[i].Body}, nil, len(code[i].Body)))
 	}
+	c.findUsedByGroup(code, summaries)
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for i, current := range code {
@@ -131,6 +132,33 @@ func (c *Catalog) computeReach(code []Code) {
 			}
 		}
 	}
+}
+
+// findUsedByGroup follows the bodies of functions, for which PostgreSQL records no dependencies.
+func (c *Catalog) findUsedByGroup(code []Code, summaries []summary) {
+	c.usedByGroup = map[codeKey]bool{}
+	for previousCount := -1; len(c.usedByGroup) > previousCount; {
+		previousCount = len(c.usedByGroup)
+		for i, current := range code {
+			isInGroup := slices.ContainsFunc(c.objects[objectKey{Function, current.Name}],
+				func(object Object) bool { return object.IsInGroup })
+			if current.Event != OnCall || !isInGroup && !c.usedByGroup[codeKey{current.Name, OnCall}] {
+				continue
+			}
+			for _, use := range summaries[i].uses {
+				c.usedByGroup[use] = true
+			}
+		}
+	}
+}
+
+// isUsedByGroup reports whether name may be a function, which need not exist yet, or a type that usedByGroup has.
+func (c *Catalog) isUsedByGroup(name string) bool {
+	isType := slices.ContainsFunc(c.objects[objectKey{Type, name}], func(object Object) bool {
+		return object.Schema != systemSchema
+	})
+	return len(c.objects[objectKey{Relation, name}]) == 0 &&
+		(c.usedByGroup[codeKey{name, OnCall}] && !c.isBuiltin(name) || c.usedByGroup[codeKey{name, OnRead}] && isType)
 }
 
 func (c *Catalog) evaluateSummary(body summary) reach {

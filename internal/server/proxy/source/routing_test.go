@@ -130,7 +130,10 @@ func TestCatalogFindsCodeThatReachesTheGroup(t *testing.T) {
 		CREATE FUNCTION reset() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE public.shipments SET weight = 0; END';
 		CREATE TRIGGER reset AFTER DELETE ON orders EXECUTE FUNCTION reset();
 		CREATE POLICY shipped ON notes USING (id IN (SELECT id FROM shipments));
-		CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+		CREATE TYPE zone AS ENUM ('near');
+		CREATE FUNCTION inner_rate() RETURNS int LANGUAGE plpgsql AS 'DECLARE z zone; BEGIN RETURN 1; END';
+		CREATE FUNCTION rate() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN inner_rate() + later(); END';
+		CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM rate(); RETURN NEW; END';
 		CREATE TRIGGER "~fill_shard_key" BEFORE INSERT ON events FOR EACH ROW
 			EXECUTE FUNCTION fill('events_shipment_id_fkey');
 		CREATE TABLE old_events () INHERITS (events)`)
@@ -159,6 +162,10 @@ func TestCatalogFindsCodeThatReachesTheGroup(t *testing.T) {
 		refused: SELECT FROM heavy FOR UPDATE
 		refused: DELETE FROM old_events
 		refused: UPDATE accounts SET email = crypt('a', 'b') WHERE id = 1
+		source: CREATE OR REPLACE FUNCTION double(int) RETURNS int RETURN 3
+		DDL on the group: CREATE OR REPLACE FUNCTION inner_rate() RETURNS int RETURN 2
+		DDL on the group: CREATE FUNCTION later() RETURNS int RETURN 2
+		DDL on the group: ALTER TYPE zone ADD VALUE 'far'
 		DDL on the group: DROP INDEX by_weight
 		DDL on the group: ALTER TYPE status ADD VALUE 'old'
 		DDL on the group: ALTER SEQUENCE shipments_id_seq AS bigint
