@@ -85,3 +85,18 @@ A later test restored the source from before the cutover, and promoted a lagging
 | A proxy that started without the controllers wrote to the restored source, and lost 98 of 98 writes | It took the empty controller state for "no handoff yet" | It asks the shards. A file on the proxy's disk would fail for a new proxy, and refusing outright would stop a plain pooler |
 | Reads across shards returned the restored rows | R26's wait took the list of cut-over shards from the source itself, which had none | The wait gets the proxy's epochs. It is repeated on a connection that is younger than it |
 | A promoted shard served an old reference row for up to 3.6 s | Nothing compared its cursor with the source | The first join or write on each connection compares the server's incarnation, and waits for the stream after a change. A wait per connection would fail joins whenever the pool grows while a splitter is down. I first covered only statements that name a reference table, and missed triggers, foreign keys and policies |
+
+## Reads during a migration: not fixed
+
+A new or dropped column stops a table's streams from the source's commit until every write side has it, and the streams
+have restarted with the new schema. Reads across shards wait that long: 7.3 s of a migration of 9.9 s, with 4 shards on the
+overloaded cores. `scripts/time-proxy-migration.sh` measures it. The servers' statement log showed about 3.4 s for checking the
+source and reading its definition, 2.1 s for altering the shards, and the rest for the restart. Each shard takes a few
+hundred round trips, and the shards of one database took turns under one lock.
+
+They now share that lock unless they change a common object, the definition is read once, and unchanged tables are skipped.
+That removes the serial part that grew with the shard count. I have no time from an idle machine for it, and the wait remains.
+
+Removing the wait needs streams that accept both schemas. A sink refuses a column that the schema lacks, because streamed
+rows would get its present default, and a shard's reader refuses it too. Confirming a lookup's miss on every shard would help
+only lookups.
