@@ -108,3 +108,4 @@ At that concurrency other causes showed:
 | Two tests of large transactions, with the race detector | Encoding a part of 2 MiB outlasted the 2 s idle timeout, again and again. The detector remapped shadow memory for each large allocation: 14.6 of 45 CPU-seconds | `clear_shadow_mmap_threshold` in `GORACE`: 1.7 of 18. A splitter that encodes under 1 MiB/s would still never finish |
 | `random-recover`: a copy of 5,000 rows took 120 s | With more cores than nodes, sinks lower their priority, and the other jobs' processes starved them until they lost their leaders. Users' other programs can do the same | CI sets `GOMAXPROCS=8`, so it no longer exercises that priority. The product is unchanged |
 | Django's migration under load got 40P01 on the unsplit database | One transaction altered three tables | Under load each transaction alters one table. Another alters three without load |
+| OpenSearch's `IndexFollowsMigrations` reached its 2 minutes | A restart of the server took 100 s of them | CI runs its JVM without the optimizing compiler: 29 instead of 64 CPU-seconds for a start |
