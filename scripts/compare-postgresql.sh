@@ -10,6 +10,7 @@ set -euo pipefail
 
 system="${1:-}"
 row_count="${ROW_COUNT:-3000000}"
+# With COPY_WRITE_RATE=0 the source has no client, so tablesplit does not pace the copy.
 copy_write_rate="${COPY_WRITE_RATE:-40000}"
 read -ra write_rates <<<"${WRITE_RATES-20000 40000 80000}"
 step_seconds="${STEP_SECONDS:-15}"
@@ -200,13 +201,14 @@ if [ "$system" == native ]; then
 	run_on_shards prepare_native_shard
 fi
 
-start_load "$copy_write_rate" 86400
-sleep 3
+((copy_write_rate == 0)) || start_load "$copy_write_rate" 86400
+sleep 6
 first_count="$(count_writes)" start="$(get_time)"
 if [ "$system" == native ]; then
 	run_on_shards copy_native_shard
 else
 	tablesplit start >/dev/null
+	echo "$system: installed in $(calculate 2 "$(get_time) - $start") s"
 	tablesplit wait --until copied >/dev/null 2>&1
 fi
 seconds="$(calculate 2 "$(get_time) - $start")"
@@ -217,7 +219,7 @@ if [ "$system" == tablesplit ]; then
 	tablesplit wait --until ready >/dev/null 2>&1
 	echo "$system: verified $(calculate 2 "$(get_time) - $start") s later"
 fi
-stop_load
+((copy_write_rate == 0)) || stop_load
 
 for rate in "${write_rates[@]}"; do
 	measure_step "$rate"
