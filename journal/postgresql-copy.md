@@ -23,22 +23,43 @@ version row. Neither is so: the indexes follow the load, and a chunk is one bina
 version table.
 
 **Under writes, CPU is not the limit.** On 32 idle cores with one disk and 1,000 writes/s, the copy used 4 to 6 cores
-after its first seconds, while native replication used 25. The pacing holds the source's commits within 6 ms of their
-baseline, and native replication has no such bound.
+after its first seconds, while native replication used 25. The likely cause is the pacing, which holds the source's
+commits within 6 ms of their baseline, and at that time began without a baseline. Native replication has no such bound.
 
 ## What changed
 | Change | Effect |
 |---|---|
 | A verify scans a range once, and gets the server's key and hash in place of the columns. It used to read the columns, and then the hashes in a second scan | One scan instead of two on every table. A shard sends about 100 bytes per row instead of 850, and the source only the searched columns |
-| The hash covers the binary format of integers, text, times, UUIDs and JSON. Other types keep their text | `sha256` of `record_send` takes 2.8 µs, and the row's text 4.6 before any SHA-256 |
+| The hash covers the binary format of integers, text, times, UUIDs and JSON. Other types keep their text | `sha256` of `record_send` takes 2.8 µs, and a cheaper hash of the row's text 4.6 |
 | A shard of up to 128 MiB builds its B-trees under a lock | One heap scan per index instead of two, and no wait for older snapshots. With a schema per shard, every verify of the database held one |
 | At most eight shards of a server build at a time | Bounds the cores and the `maintenance_work_mem` that the end of the load takes |
 
-They were timed only together. A scan that returns few bytes would have escaped the pacing, which counts bytes, so the
+A scan that returns few bytes would have escaped the pacing, which counts bytes, so the
 server also sends the size of the omitted columns. Floats are hashed as text, because equal NaNs can differ in their bits.
 A column that the schema declares as bytes is still decoded and hashed, since its text can be inexact.
+Two tests waited for a concurrent build of a small B-tree, and now use a hash index.
 
-FIGURES
+## Figures
+`ROW_COUNT=3000000 COPY_WRITE_RATE=1000 WRITE_RATES= scripts/compare-postgresql.sh SYSTEM`, on two 32-core AMD EPYC VMs
+with one disk. tablesplit has a schema per shard. Each is one run, which is fewer than a comparison needs. The second
+VM's cores waited 70 to 180 s for the host in each run.
+
+| VM | System | Seconds until copied | Rows/s |
+|---|---|---|---|
+| First | Native | 7.1 | 426k |
+| First | Native, on 8 cores | 24.4 | 123k |
+| First | c8eb4975, before these changes | The script was stopped after 170 s; with native replication it took 93 s | |
+| Second | Native | 15.0 | 200k |
+| Second | With these changes, the concurrent installation and the pacer's baseline | 60.3, and 65.4 until ready | 50k |
+| Second | c8eb4975 without a client (`COPY_WRITE_RATE=0`), so without pacing | 37.4 | 80k |
+
+So the copy has a quarter of the native rate, and **no run isolates the gain of these changes**. An earlier release
+reached 254k rows/s under 10,000 writes/s on such a VM. That was not repeated, so a regression is not ruled out.
+
+The run without pacing had 2.4 million rows after about 15 s, at up to 370k rows/s, and spent the rest on the last
+ranges and the end of the load. The paced run fell from 127k to about 40k rows/s after 2 million rows. What to measure
+next is the present commit without a client, the end of the load by itself, and the shards on a disk of their own.
+
 ## A heap in random order
 Not built. These were weighed, by calculation alone:
 
