@@ -71,3 +71,9 @@ The worker was destroyed at 5% of the copy and drained at once, on purpose, beca
 - Search p99. The workers lost 0.3 of a core to other VMs on average and up to 1, and a search for all accounts waits for the slowest of 32 partitions. With 300 million rows, the p99 inside ten search nodes was under 51 ms.
 - Exports can starve verification, probably because a slot goes to the oldest work, and a worker's store has one slot.
 - `bench` has no way to end a step early and still check the run, and the loss of one client machine discards the whole history.
+
+## The whole cycle
+The question, which one machine cannot answer because it has neither the disk nor separate hosts: does a split of 1.2 billion rows
+become ready within 30 minutes under 40,000 writes/s, now that the source's leader [has all its slots](core-budget.md), and does it then
+complete a cutover, a rollback, a second verify and a second cutover, with a worker destroyed during the copy and replaced without an operator?
+A rehearsal with 120 million rows comes first. It must show which host sets the rate, and that the replacement lets verification end.
