@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -28,26 +27,25 @@ const (
 	minSlotBytes = 64 << 20
 	// maxRangeBytes keeps a range that is all in one shard within the limit of an attachment.
 	maxRangeBytes = 160 << 20
-	// failedNodePenalty is how long a splitter that did not answer gets no task while another can.
-	failedNodePenalty = 3 * time.Second
 )
 
 // taskDispatcher runs range tasks on this node, and sends a coordinator's tasks to the least busy splitter.
 type taskDispatcher struct {
 	service   *Service
 	slotCount int
+	failed    failedNodes
 
 	mutex sync.Mutex
-	// runningCounts and failureTimes are keyed by node name.
+	// runningCounts is keyed by node name.
 	runningCounts map[string]int
-	failureTimes  map[string]time.Time
 }
 
 func newTaskDispatcher(s *Service, server *rpc.Server) *taskDispatcher {
 	d := &taskDispatcher{
 		service: s, slotCount: min(max(min(admission.GetCoreCount()/2, int(s.MemoryBytes/minSlotBytes)), 1), maxSlotCount),
-		runningCounts: map[string]int{}, failureTimes: map[string]time.Time{},
+		runningCounts: map[string]int{},
 	}
+	d.failed.probe, d.failed.stopped = d.probeSplitter, s.getPool().Done()
 	attachments := replication.NewAttachmentServer(s.NodeName, server)
 	server.HandleStream(methodCopyTask, rpc.RightNode, serveTask(d.slotCount, func(ctx context.Context, task backfill.Task) (backfill.Result, error) {
 		if err := s.adoptGeneration(ctx, task.Generation); err != nil {
@@ -104,12 +102,22 @@ func (d *taskDispatcher) listUsableLocked() []routing.Replica {
 	s := d.service
 	nodes := s.getState().Nodes
 	usable := slices.DeleteFunc(slices.Clone(s.Controller.Router().Routes().Splitters), func(splitter routing.Replica) bool {
-		return nodes[splitter.Name].IsDraining || time.Since(d.failureTimes[splitter.Name]) < failedNodePenalty
+		return nodes[splitter.Name].IsDraining || d.failed.contains(splitter.Name)
 	})
 	if len(usable) == 0 {
 		return []routing.Replica{{Name: s.NodeName, Address: s.Controller.ResolveAddress(s.NodeName)}}
 	}
 	return usable
+}
+
+// probeSplitter implements failedNodes.probe. A splitter that was removed from the cluster needs no further probe.
+func (d *taskDispatcher) probeSplitter(ctx context.Context, name string) error {
+	splitters := d.service.Controller.Router().Routes().Splitters
+	index := slices.IndexFunc(splitters, func(splitter routing.Replica) bool { return splitter.Name == name })
+	if index < 0 {
+		return nil
+	}
+	return d.service.getPool().Connect(ctx, splitters[index].Address)
 }
 
 func (d *taskDispatcher) dispatch(ctx context.Context, method string, body []byte) ([]byte, error) {
@@ -126,7 +134,7 @@ func (d *taskDispatcher) dispatch(ctx context.Context, method string, body []byt
 	defer d.mutex.Unlock()
 	d.runningCounts[chosen.Name]--
 	if failure.IsTransient(err) && ctx.Err() == nil {
-		d.failureTimes[chosen.Name] = time.Now()
+		d.failed.add(chosen.Name)
 	}
 	return result, err
 }
