@@ -73,6 +73,36 @@ func TestBaseRowsAreDeletedOnlyOnceTheCopyHasStopped(t *testing.T) {
 	}
 }
 
+func TestMergeWithPendingDeletionsRewritesNoOtherGroup(t *testing.T) {
+	t.Parallel()
+	options := newTestOptions(t)
+	options.FS = vfs.NewMem()
+	replica := startMergingReplica(t, options)
+	defer replica.stop()
+	base, expected := replica.engine.base, map[string]change.Row{}
+	copySingleRowChunks(t, replica, 20, expected)
+	otherKey := appendBaseKey(nil, replica.id+1, 0, []byte("deleted"))
+	requireNoError(t, base.Set(append(otherKey, 0), []byte("row"), pebble.NoSync))
+	requireNoError(t, base.Set(otherKey, []byte("row"), pebble.NoSync))
+	requireNoError(t, base.Compact(t.Context(), otherKey, getAllBaseSpan(replica.id+1).End, false))
+	getLastFile := func() pebble.SSTableInfo {
+		levels, err := base.SSTables()
+		requireNoError(t, err)
+		files := levels[len(levels)-1]
+		return files[len(files)-1]
+	}
+	before := getLastFile()
+	requireNoError(t, base.Delete(otherKey, pebble.NoSync))
+	requireNoError(t, (&consolidator{engine: replica.engine}).mergeSmallFiles(t.Context()))
+	if count := base.Metrics().Levels[6].TablesCount; count > 2 {
+		t.Fatalf("the last level has %d files after the merge, expected one per group", count)
+	}
+	if after := getLastFile(); after.FileNum != before.FileNum {
+		t.Fatalf("the other group's file %v was rewritten as %v", before.FileNum, after.FileNum)
+	}
+	assertEqualRows(t, replica.listRows(), expected)
+}
+
 // startMergingReplica returns a shard that has joined the stream, and runs no background work by itself.
 func startMergingReplica(t *testing.T, options Options) *testReplica {
 	options.maxBaseFileCount = 4

@@ -3,6 +3,7 @@ package rowstore
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"runtime"
@@ -76,6 +77,7 @@ func (e *Engine) openLayers() (err error) {
 	}
 	base := e.newLayerOptions("base", cache, func() error { return nil })
 	base.MemTableSize = uint64(min(memtableBytes, 4<<20))
+	base.Experimental.SpanPolicyFunc = splitAtGroup
 	e.base, err = e.record.OpenDatabase("base", base, integrity.SaveLazily)
 	return err
 }
@@ -139,6 +141,12 @@ func splitAtRowSpace(startKey []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{}, boundary, nil
 	}
 	return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, nil, nil
+}
+
+// splitAtGroup keeps each sstable of the base layer within one group. A flush of deletions would otherwise span all of
+// them, and its compaction into the last level would rewrite the whole layer at once, with twice its disk space.
+func splitAtGroup(startKey []byte) (pebble.SpanPolicy, []byte, error) {
+	return pebble.SpanPolicy{}, getAllBaseSpan(binary.BigEndian.Uint32(startKey)).End, nil
 }
 
 // syncLogsBeforeFlush makes the change logs durable before a flush makes their head positions durable.
