@@ -86,7 +86,8 @@ func (n *node) startAdmission() error {
 	slotCount := min(bulkShareCount*coreCount/len(n.listNeighbors()), coreCount)
 	if hasRowStore(n.self) || n.self.HasRole(config.RoleSearch) {
 		// A verify reads all replicas at once, and would otherwise take every core in bursts.
-		slotCount /= 2
+		// A single slot would make one slow core the limit of every task.
+		slotCount = max(slotCount/2, min(slotCount, coreCount/2, 2))
 	}
 	controller := admission.NewController(admission.Options{
 		SlotCount: slotCount, CoreBudget: n.openCoreBudget(), OnSlotUse: priority.AddBulkWork,
