@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxQueuedRangeCount lets the copy continue for some seconds while one replica admits no work.
-	maxQueuedRangeCount = 2 * maxTaskCount
+	maxQueuedRangeCount = 2 * baseTaskCount
 	checkpointInterval  = 2 * time.Second
 	// maxCheckpointDifferences keeps a Checkpoint small, because the controller sends it to every node.
 	maxCheckpointDifferences = 20
@@ -230,7 +230,7 @@ func (v *Incremental) isIdle() bool {
 // followCopy verifies the ranges of AddCopiedRange until the copy is complete.
 func (v *Incremental) followCopy(ctx context.Context) {
 	var workers sync.WaitGroup
-	for range maxTaskCount {
+	for range v.coordinator.getTaskLimit() {
 		workers.Go(func() {
 			for {
 				select {

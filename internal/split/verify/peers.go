@@ -63,7 +63,7 @@ func compareRanges(
 		}
 		return nil, err
 	}
-	return pacer.ProcessRanges(ctx, ranges, maxTaskCount, process)
+	return pacer.ProcessRanges(ctx, ranges, baseTaskCount, process)
 }
 
 // compareWithCandidates compares the range with the first candidate that answers, and what differs with the next.

@@ -125,7 +125,7 @@ func (v *Incremental) completePendingRanges(ctx context.Context) {
 		}
 		err := workers.Wait()
 		if workerCount = 1; err == nil && c.hasPendingRanges() {
-			workerCount = max(min(c.Pacer.GetParallelism(), maxTaskCount), 2)
+			workerCount = max(min(c.Pacer.GetParallelism(), c.getTaskLimit()), 2)
 		}
 		v.mutex.Lock()
 		v.pendingErr = err

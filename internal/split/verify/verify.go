@@ -28,9 +28,10 @@ const (
 
 	defaultTimeout    = 90 * time.Second
 	defaultRangeBytes = 128 << 20
-	// maxTaskCount bounds the concurrent tasks however many splitters there are. Each task scans its range on every
-	// replica of the total table, so more would only wait there, while rows change and attempts time out.
-	maxTaskCount = 16
+	// The concurrent tasks are half of the splitters' slots, within these bounds. A task waits for its slowest replica,
+	// so many hosts need more tasks to keep the total table busy. Each task scans its range on every replica of that
+	// table, so still more would only wait there, while rows change and attempts time out.
+	baseTaskCount, maxTaskCount = 16, 32
 	// firstAttemptTimeout doubles whenever an attempt exceeds it, for all later ranges too.
 	firstAttemptTimeout = 10 * time.Second
 	// targetsPerTimeout is the number of targets that the default timeouts allow for.
@@ -183,6 +184,10 @@ func newCoordinator(options Options) *coordinator {
 	return c
 }
 
+func (c *coordinator) getTaskLimit() int {
+	return min(max(c.Pacer.GetParallelism()/2, baseTaskCount), maxTaskCount)
+}
+
 func (c *coordinator) getProgress() (change.RangeSet, Findings) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -223,7 +228,7 @@ func (c *coordinator) verifyRemainder(ctx context.Context, beforeRange func(cont
 		c.recordResult(keyRange, result)
 		return result.Remaining, nil
 	}
-	if err := c.Pacer.ProcessRanges(ctx, interleaveRanges(ranges), maxTaskCount, process); err != nil {
+	if err := c.Pacer.ProcessRanges(ctx, interleaveRanges(ranges), c.getTaskLimit(), process); err != nil {
 		return err
 	}
 	// A sink that lost its rows after their range was compared must not pass.
@@ -239,7 +244,7 @@ func (c *coordinator) splitRemainder(ctx context.Context, owners []change.LogID)
 		return nil, nil
 	}
 	layout, err := rangejob.SplitTable(ctx, c.Topology, owners, rangejob.RangeLimits{
-		MaxBytes: c.RangeBytes, MaxRowCount: MaxRangeRowCount, Parallelism: min(c.Pacer.GetParallelism(), maxTaskCount),
+		MaxBytes: c.RangeBytes, MaxRowCount: MaxRangeRowCount, Parallelism: min(c.Pacer.GetParallelism(), c.getTaskLimit()),
 	})
 	if err != nil {
 		return nil, err
