@@ -44,7 +44,8 @@ type rowLookup struct {
 	engine            *Engine
 	group, generation uint32
 	hasBaseRows       bool
-	options           pebble.IterOptions
+	// options is for the live layer.
+	options, baseOptions pebble.IterOptions
 	// deltas is nil if the table has none, and base until it is needed.
 	rows, deltas *pebble.Iterator
 	base         rowIterator
@@ -62,7 +63,10 @@ func (t *table) openLookup(current *progress, isBatch bool) (l *rowLookup, err e
 	// A filter of the last level spares an absent key the read of a block. But it is far larger than a block,
 	// so it pays only while the block cache holds all filters.
 	cacheBytes := t.scaleToShards(t.engine.options.MemoryBytes*blockCachePercent/100, 0)
-	l.options.UseL6Filters = current.rowCount*filterBytesPerRow <= cacheBytes
+	l.baseOptions.UseL6Filters = current.rowCount*filterBytesPerRow <= cacheBytes
+	// The live layer of a copied table has only the rows that were written since, and most keys are absent from it.
+	liveRowBound := min(current.rowCount, current.writtenCount-current.baseRowCount)
+	l.options.UseL6Filters = liveRowBound*filterBytesPerRow <= cacheBytes
 	if l.rows, err = t.engine.live.NewIter(&l.options); err != nil || !t.buffers.hasDeltas.Load() {
 		return l, err
 	}
@@ -157,7 +161,7 @@ func (l *rowLookup) readBaseRow(key []byte) (stored []byte, err error) {
 		return nil, nil
 	}
 	if l.base == nil {
-		if l.base, err = openBaseIterator(l.engine.base, l.group, l.generation, &l.options); err != nil {
+		if l.base, err = openBaseIterator(l.engine.base, l.group, l.generation, &l.baseOptions); err != nil {
 			return nil, err
 		}
 	}
