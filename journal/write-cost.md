@@ -105,7 +105,7 @@ A lookup also takes more of these locks than at 16ef26f, for the delta and for t
 
 ### Beside the first release
 `16ef26f` and `d98086f`, which adds the cache shards, ran alternately on a VM with 32 AMD EPYC vCPUs that ran nothing else, on a shared host. They had 3 million rows, `steps: [copy, verify]`,
-the default memory, no warm-up and `timeout 115`. [The manual](../docs/performance.md#random-keys) has the command. The runs are in order, and each p99 is given before the split, then from start to ready.
+the default memory, no warm-up and `timeout 115`. The workload is `shapes/random-keys.yaml` with `rows: 3000000` and `steps: [copy, verify]`. The runs are in order, and each p99 is given before the split, then from start to ready.
 
 | Commit | Valid | Anomalies | Rows/s to ready | Copy, s | Verify, s | Write p99, ms | Read p99, ms | Longest write, ms | Writes/s | CPU s per million rows | Steal time, s |
 |---|---|---|---|---|---|---|---|---|---|---|---|
