@@ -77,3 +77,27 @@ The question, which one machine cannot answer because it has neither the disk no
 become ready within 30 minutes under 40,000 writes/s, now that the source's leader [has all its slots](core-budget.md), and does it then
 complete a cutover, a rollback, a second verify and a second cutover, with a worker destroyed during the copy and replaced without an operator?
 A rehearsal with 120 million rows comes first. It must show which host sets the rate, and that the replacement lets verification end.
+
+### Rehearsals
+Both had 120 million rows, `replace_after: 1m`, and a worker that was destroyed during the copy. Both completed the cycle with no anomaly, and neither is valid, because the VMs had up to 4 cores of steal time.
+
+| | First | Second |
+|---|---|---|
+| Build | 95967b1b, without cgo by mistake | With the first four changes below |
+| Workers of 4 cores | 18, as they came | 33, the quietest of 39 |
+| Start to ready | 280 s | 142 s |
+| Cutover, rollback, cutover | 0.25, 1.05, 0.23 s | 0.84, 0.56, 0.29 s |
+| Verify after the rollback | 263 s, during which six splitters were restarted for their stacks | 73 s, and 108 s in a repetition |
+| Write p99 before the split, and until ready | 165, 795 ms | 627, 1,401 ms |
+| Longest write | 1.8 s | 3.4 s |
+| Search p99 for one account, and for all | 232, 2,621 ms | 120, 791 ms |
+
+| Evidence | Change | Gain by itself |
+|---|---|---|
+| The dead splitter stayed in the routes and ran the fewest tasks, so it got all new ones every 3 s. Each failure ended a worker that completes pending ranges | It gets none until it answers a probe | The tail of the verification went from about 400,000 rows/s to over 3 million, on other hosts |
+| One shard node had 3.5 GB for 2.0 GB of rows, and 1.6 GB of output from one unfinished compaction. A flush of deletions spans all groups, and a merge of small files takes it to the last level. At full size that would fill the disks | No base sstable spans two groups | A test shows that the other groups' files stay. The transient space is at most one shard |
+| In five stack dumps of five, a task waited for 13 shards, which is one host. One such host had 2.5 cores of steal time, and took five times as long per row in its single slot | A store on 4 cores has two slots | Not measured by itself |
+| No source replica used more than two of its four slots on average | Up to 32 tasks, on a cluster with that many splitters | Alternating every 20 s: 1.5 million rows/s against 1.06 million. Write p50 during those verifies was 49 and 78 ms, against 34 ms just before |
+
+**Wrong guess: that the leader's decoding of rows for verify is its main cost.** In a profile of 90 s verify had 13% of the leader's CPU, over half of it the benchmark's computing of rows, and the lookups for writes and reads had 35%.
+So verify by checksums was not built: the leader's files differ from its followers' anyway. The verify after a rollback still reads everything, as [the manual](../docs/copy-and-verify.md#verify) promises.
