@@ -142,8 +142,7 @@ func precheckShard(
 	store := topology.GetStore(newOwner.Self)
 	// Each reply of the total table has every shard's state, so needless calls could themselves exceed catchUpTimeout.
 	if !newOwner.HasPassed(head) {
-		_, batchDelay := change.GetBatchDelay(store) // A fence is sent without that delay.
-		timeout := catchUpTimeout + batchDelay
+		timeout := catchUpTimeout
 		if request.isOverloaded {
 			timeout = 0
 		}
