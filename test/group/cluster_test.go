@@ -60,8 +60,8 @@ func must[T any](value T, err error) T {
 // store is the source, a shard or the combined copy. Its pool's search_path has the group's tables.
 type store struct {
 	*pgxpool.Pool
-	t    *testing.T
-	name string
+	t            *testing.T
+	name, schema string
 }
 
 // execute runs statements in one transaction.
@@ -94,6 +94,7 @@ type cluster struct {
 	nodes            *localcluster.Cluster
 	source, combined store
 	shards           []store
+	router           *pgroute.Router
 }
 
 // startCluster returns a cluster with the tables of freight.sql and a combined copy, whose split has not started.
@@ -120,9 +121,12 @@ func startCluster(t *testing.T) *cluster {
 	c.require(c.nodes.Start(t.Context()))
 
 	c.source, c.combined = c.openStore("total", settings.PostgreSQL.Source), c.openStore("copy/bi", combined)
+	var routed []pgroute.Table
 	for shard, database := range settings.PostgreSQL.Shards {
 		c.shards = append(c.shards, c.openStore(fmt.Sprint("shard/", shard), database))
+		routed = append(routed, pgroute.Table{Database: c.shards[shard].Pool, Schema: database.Schema})
 	}
+	c.router = pgroute.New("shipments", pgroute.Table{Database: c.source.Pool}, routed)
 	c.shards[0].execute("CREATE DATABASE combined")
 	c.source.execute(freightScript)
 	return c
@@ -159,7 +163,7 @@ func (c *cluster) openStore(name string, database config.Database) store {
 	}
 	pool := must(pgxpool.NewWithConfig(context.Background(), settings))
 	c.Cleanup(pool.Close)
-	return store{Pool: pool, t: c.T, name: name}
+	return store{Pool: pool, t: c.T, name: name, schema: database.Schema}
 }
 
 func (c *cluster) listStores() []store { return append([]store{c.source, c.combined}, c.shards...) }

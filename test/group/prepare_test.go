@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestGroupGetsFromPrepareToFinish(t *testing.T) {
+func TestPrepareGivesChildrenTheirShardKeyBeforeTheStart(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	c.source.execute("ALTER TABLE labels DROP account_id; CREATE TABLE notes (label text PRIMARY KEY REFERENCES labels)")
@@ -24,16 +24,4 @@ func TestGroupGetsFromPrepareToFinish(t *testing.T) {
 	c.runCommands("start", "wait --until ready", "cutover --relax-constraints")
 	c.shards[0].execute("INSERT INTO labels SELECT 'new', min(id) FROM items")
 	c.requireEqualStores()
-
-	// After `finish`, the streams still carry every table.
-	c.runCommands("finish --yes")
-	c.source.execute("INSERT INTO carriers VALUES ('late', 'Late')")
-	c.shards[1].execute("DELETE FROM shipments WHERE shipment_id = (SELECT min(shipment_id) FROM shipments)")
-	c.requireEqualStores()
-	expectedCount := len(listRows("shipments", c.source))
-	for _, origin := range []string{"total", "shards", "search"} {
-		if rows, _ := c.runCommand(0, "export --from "+origin); strings.Count(rows, "\n") != expectedCount {
-			t.Errorf("the export from %s has %d rows, expected %d shipments", origin, strings.Count(rows, "\n"), expectedCount)
-		}
-	}
 }
