@@ -1,12 +1,13 @@
 -- The rules that a write side needs besides the fence (R24). The script is idempotent.
 
--- Returns the foreign keys within the group. See pgddl.ForeignKey.
-CREATE OR REPLACE FUNCTION {meta}.list_foreign_keys() RETURNS TABLE (
+-- Returns the foreign keys within the group, or only those from and to table related. See pgddl.ForeignKey.
+CREATE OR REPLACE FUNCTION {meta}.list_foreign_keys(related regclass DEFAULT NULL) RETURNS TABLE (
   oid oid, name text, child_relation text, parent_relation text, child_root oid, parent_root oid, child_shard_key text,
   parent_shard_key text, child_columns text[], parent_columns text[], join_condition text, joins_shard_keys boolean,
   is_nullable boolean, is_valid boolean, is_on_root boolean, fills_shard_key boolean
 ) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $body$
-  WITH group_table AS (SELECT root, shard_key FROM {meta}.list_tables() WHERE {is_group}) {foreign_keys}
+  WITH group_table AS (SELECT root, shard_key FROM {meta}.list_tables() WHERE {is_group})
+  SELECT * FROM ({foreign_keys}) found WHERE related IS NULL OR related::oid IN (child_root, parent_root)
 $body$;
 
 -- On a shard, refuses a write to a reference table. On the source, refuses to take away a referenced key unless this
@@ -16,7 +17,7 @@ BEGIN
   IF {is_shard} AND current_setting('session_replication_role') <> 'replica' THEN
     RAISE 'table % is a reference table, and is read-only on a shard', TG_RELID::regclass
       USING ERRCODE = 'read_only_sql_transaction', HINT = 'Send the write to the source.';
-  ELSIF NOT {is_shard} AND EXISTS (SELECT FROM {meta}.list_foreign_keys(), unnest(parent_columns) column_name
+  ELSIF NOT {is_shard} AND EXISTS (SELECT FROM {meta}.list_foreign_keys(TG_RELID), unnest(parent_columns) column_name
     WHERE parent_root = TG_RELID AND to_jsonb(OLD) -> column_name IS DISTINCT FROM to_jsonb(NEW) -> column_name) THEN
     BEGIN
       PERFORM {meta}.check_shard({meta}.all_shards());
@@ -38,7 +39,7 @@ BEGIN
   IF (EXISTS (SELECT FROM {meta}.ownership WHERE confirmed_incarnation <> (SELECT {meta}.get_incarnation()))
       OR EXISTS (SELECT FROM {meta}.flag WHERE name ^@ 'lacks reference rows'))
     AND {meta}.is_own_session() IS NOT TRUE AND (SELECT has_fence FROM {meta}.store)
-    AND TG_RELID IN (SELECT parent_root FROM {meta}.list_foreign_keys()) THEN
+    AND TG_RELID IN (SELECT parent_root FROM {meta}.list_foreign_keys(TG_RELID)) THEN
     RAISE 'the database was restarted or restored, and tablesplit has not yet compared reference table % with every '
       'shard', TG_RELID::regclass
       USING ERRCODE = 'TS002', HINT = 'Retry the transaction. The comparison needs a splitter or a gateway.';
@@ -64,7 +65,7 @@ LANGUAGE sql STABLE AS $body$
       (EXISTS (SELECT FROM pg_trigger WHERE tgrelid = checked AND tgname = '~fill_shard_key'))::text,
       (SELECT string_agg(format('OLD.%I', column_name), ', ') FROM unnest(parent_columns) column_name)),
     E'\n' ORDER BY child_relation, name, template)
-  FROM {meta}.list_foreign_keys(), LATERAL (
+  FROM {meta}.list_foreign_keys(checked), LATERAL (
     SELECT 'IF TG_OP = ''INSERT'' OR TG_OP = ''UPDATE'' AND NOT record_image_eq(ROW(%6$s), ROW(%7$s)) THEN
       IF EXISTS (SELECT FROM (SELECT NEW.*) child JOIN %2$s parent ON %3$s WHERE parent.%5$I <> NEW.%4$I) THEN
         IF EXISTS (SELECT FROM (SELECT NEW.*) child JOIN %2$s parent ON %3$s

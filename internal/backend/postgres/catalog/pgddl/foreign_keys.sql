@@ -1,7 +1,7 @@
 -- Selects the foreign keys from a co-located table to any table of the group. It needs group_table(root, shard_key).
--- join_condition is SQL for the aliases child and parent.
+-- join_condition is SQL for the aliases child and parent. A condition on the two roots is applied before the last join.
 SELECT k.oid, conname::text AS name, conrelid::regclass::text AS child_relation, confrelid::regclass::text AS parent_relation,
-  child.root::oid AS child_root, parent.root::oid AS parent_root,
+  child.root::oid AS child_root, coalesce(pg_partition_root(confrelid), confrelid)::oid AS parent_root,
   child.shard_key AS child_shard_key, coalesce(parent.shard_key, '') AS parent_shard_key, columns.*,
   convalidated AS is_valid, conrelid = child.root AS is_on_root,
   EXISTS (SELECT FROM pg_trigger WHERE tgrelid = conrelid AND tgname = '~fill_shard_key'

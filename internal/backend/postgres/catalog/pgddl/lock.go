@@ -20,15 +20,20 @@ const (
 
 	// A transaction keeps a lock on each object that it creates. Those of a database together take about lockBudget, which
 	// is half of what a server with the default settings has.
-	lockBudget, metadataLockCount, locksPerTable = 3200, 200, 8
-	maxLaneCount                                 = 12
+	lockBudget, maxLaneCount                         = 3200, 12
+	metadataLockCount, locksPerTable, locksPerObject = 200, 8, 3
 )
 
 // beginInSchema is BeginInstallation for a transaction that changes nothing outside the Installer's schema and its own
 // metadata. It shares the lock, which still excludes a migration or an abort. It runs beside the transactions of other
 // schemas, one in each lane.
 func (i *Installer) beginInSchema(ctx context.Context) error {
-	lockCount := metadataLockCount + locksPerTable*len(i.Blueprint.Group) + 2*len(i.Blueprint.tableObjects)
+	lockCount := metadataLockCount + locksPerTable*len(i.Blueprint.Group)
+	for _, created := range i.Blueprint.tableObjects {
+		if created.Address != "" { // A property of a table or a column has no lock of its own.
+			lockCount += locksPerObject
+		}
+	}
 	const locks = `SELECT pg_advisory_xact_lock(hashtext('tablesplit schema'), hashtext(%[1]s));
 		SELECT pg_advisory_xact_lock(hashtext('tablesplit lane'), abs(hashtext(%[1]s) %% %[2]d));
 		SELECT pg_advisory_xact_lock_shared(hashtext('tablesplit'), 0)`
