@@ -72,5 +72,30 @@ tables. With 1,704 generated rows, 2 shards and no load, it passed the copy, cut
 lost half their time to the host, the stall was 557 ms, but `start`, the copy and `cutover` each took over 2 minutes. The
 first cutover ran out of the handoff's minute, which now grows with the tables and the shards.
 
-A handoff of 20 tables and 64 shards is not measured: on those cores the copy did not end, because reading a store's
-definitions outlasted the callers' deadlines. With 4 shards and no load the stall was 62 ms.
+Under a load of Rails-like transactions through the proxy, the same schema passed `start`, the copy and a canary's cutover, with a
+stall of 216 ms and no client error. That cutover took 209 s on 3 such cores, and the run ended there. Each table's rules
+listed all 491 foreign keys twice, so `list_foreign_keys()` now takes a table. The gain of that was not measured.
+
+## The time of `start`
+
+Every shard was rehearsed, and then installed, under one lock of its database. One shard's installation costs about 0.25 s of
+CPU, mostly for the script of its metadata. A database now rehearses one shard. A shard that lacks no shared type or
+function takes the lock in shared mode, in one of up to 12 lanes, which bound the server's lock table.
+
+| 64 schemas in one database, 10 or 11 cores, three runs | Before | After |
+|---|---|---|
+| 1 table | 18 to 28 s | 9 to 10 s |
+| 20 tables | 33 s, 38 s, and one run that timed out | 36 to 40 s |
+
+The two changes were not timed apart. A group already had the single rehearsal, and gained nothing. The probable cause is that
+the estimate of its locks counted every property of a column, and so allowed few lanes. It now counts only objects, and
+has not been timed since.
+
+With 20 tables and 64 shards on starved cores the copy never ended. The suspected cause was that reading a store's definitions
+outlasted the callers' deadlines, and each interruption closed the session with its plans. One load now serves all callers, and continues without them.
+
+## Writes as a replica
+
+A loader under `session_replication_role = replica` fires neither the foreign keys nor the triggers of `prepare`. It could give a
+child a parent of another account after the first cutover's scan. The existing trigger cannot check a derived key, because it may
+fire before the commit's correction. A second one fires only for such sessions, and checks every key.

@@ -69,6 +69,35 @@ The profile led to three changes, whose gains were not timed apart, and together
 - Only the first `Relation` message of a session checks for alterations. Each table had repeated the check of all tables.
 - Fewer shards share a sink pool, so that a session keeps plans for about 128 tables, and not for 64 times 20.
 
+### With 64 shards
+`scripts/measure-group.sh` gave the figures in [the manual](../docs/postgresql-groups.md#cost). The handoff meets its 2 s. Both
+costs miss the 20% by far, at about twice one table's. Three clusters shared the VM, and its host withheld 5 to 15% of the CPU.
+
+The guess was that a longer interval would spread the cost of starting each `MERGE`. The commit "Space out the batches that
+touch many tables" adds 100 ms for every five tables in the last batch, up to 300 ms, and the next one reverts it.
+
+| CPU µs per inserted row, with the application's 130 to 165 | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 1 table | 336 | 360 | 355 |
+| 20 tables | 588 | 526 | 595 |
+| 20 tables, with the longer interval | 560 | 512 | 551 |
+
+That gains 3 to 7%, for more lag and a longer wait before each handoff. So the batches are not the main excess. In the server's
+statement statistics for 8 idle shards of 20 tables, the largest items were polls of every table: `find_alteration()` at
+20 ms a call, `widen_replica_identity()` at 16 ms, and the sizes for `status` at 4 ms. Those times include the planning in new
+sessions. A run of 12 s just after the copy may also be mostly such planning, which was not measured apart. In the copy, the largest
+item was reading each table's objects again for every phase of a shard's definition, at 5 ms a table. These are the places to work on.
+
+## Checking a group in `bench`
+| Option | Outcome |
+|---|---|
+| A history and a model for each table | Five times the checker, and no check across tables |
+| A digest of the account's rows in each transaction | Serializes an account's writes, and reads all its rows in each |
+| **Children that follow from their shipment's row** | Chosen. The existing history judges that row, and one SQL query compares a snapshot's tables |
+
+R20 exempts a sink under repair, and a repair can begin and end between two calls of `status`. The checker therefore reads the
+store's state in the same snapshot. A write checks its own row counts, because a later put or delete would hide a lost child.
+
 ## Reference tables
 | Option | Outcome |
 |---|---|
