@@ -16,3 +16,4 @@
   failed restoration, which is certain if the backup precedes a migration of the table, allowed inserts again. It must not
   stop the confirmation, which that migration needs, so a flag now refuses them until the shard's `Join`:
   `TestReferenceInsertsStayRefusedAfterAFailedRestoration`.
+  The first version let a node that failed late set the flag after that `Join`. It is now set only for an unconfirmed shard.

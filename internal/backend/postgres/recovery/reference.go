@@ -2,13 +2,19 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
-const referenceRestoreTimeout = 10 * time.Second
+const (
+	referenceRestoreTimeout = 10 * time.Second
+	// flagUnconfirmedShard does nothing if another node has confirmed the shard, whose Join may already be over.
+	flagUnconfirmedShard = `INSERT INTO {meta}.flag SELECT '%s' FROM {meta}.ownership
+		WHERE shard = %d AND confirmed_incarnation <> {meta}.get_incarnation() ON CONFLICT DO NOTHING`
+)
 
 // restoreLostReferences runs while the total table still refuses inserts into the reference tables, so that no new row
 // takes the key of a lost one. The write side with the highest cursor has every row that the others have.
@@ -35,5 +41,6 @@ func (o *OwnershipConfirmer) restoreLostReferences(ctx context.Context, confirma
 	}
 	o.Store.Options.Logger.Warn("cannot restore the lost reference rows before the confirmation",
 		"shard", latest.Shard, "error", err)
-	return meta.ChangeFlags(ctx, o.Store, meta.FormatLostReferencesFlag(latest.Shard).BuildInsert())
+	return meta.ChangeFlags(ctx, o.Store,
+		fmt.Sprintf(flagUnconfirmedShard, meta.FormatLostReferencesFlag(latest.Shard), latest.Shard))
 }
