@@ -79,6 +79,8 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [query-planner.md](query-planner.md) | Proving that a statement needs one shard, and `queries` |
 | [postgresql-speed.md](postgresql-speed.md) | What a split costs PostgreSQL |
 | [cutover-collapse.md](cutover-collapse.md) | Why the cycle collapsed at 10,000 writes/s, its roofline, and the rollback under overload |
+| [bulk-bursts.md](bulk-bursts.md) | Why the application's p99 rose while a third of the cores were idle |
+| [postgresql-copy.md](postgresql-copy.md) | Where a copied row's time goes, and designs for a heap in random order |
 | [partitions.md](partitions.md) | Partitioned tables and deferrable keys |
 | [held-rows.md](held-rows.md) | Rows that violate a sink's constraints |
 | [lost-commits.md](lost-commits.md) | PostgreSQL servers that come back without their last commits |
