@@ -101,3 +101,21 @@ Both had 120 million rows, `replace_after: 1m`, and a worker that was destroyed 
 
 **Wrong guess: that the leader's decoding of rows for verify is its main cost.** In a profile of 90 s verify had 13% of the leader's CPU, over half of it the benchmark's computing of rows, and the lookups for writes and reads had 35%.
 So verify by checksums was not built: the leader's files differ from its followers' anyway. The verify after a rollback still reads everything, as [the manual](../docs/copy-and-verify.md#verify) promises.
+
+### The full run
+It had 57 workers and the first four changes above, and all settings but `replace_after: 1m` had their defaults. `check` asked for 26.5 GiB on a worker with 23.9 free, and was overruled.
+**It missed the 30 minutes, and did not serve all writes.** The source's VMs had under 1% of steal time when they were chosen, and later each lost 3 to 5 cores in turn.
+
+| Minutes from the start | Event |
+|---|---|
+| 0 to 5 | 82 million rows were verified in 3 minutes. The leader then lost 4.9 cores to steal time, and the leadership moved twice |
+| 5 to 14 | The leader used 6.8 of 8 cores with hardly any verify, and served as few as 9,000 writes/s. Lookups took 2.2 cores: the hot rows are 60 million here, against 6 million in the rehearsals, so nearly every write misses the row cache. Copy tasks timed out, and their snapshots fell below the sinks' floors |
+| 14 to 19 | The source's nodes were restarted one by one, with `memory: 20GiB` and Bloom filters for the live layer's last level. Each follower that took over with the old setting stayed overloaded, at 5,000 to 36,000 writes/s. A busy leader does not hand back |
+| 20 | A worker was destroyed at 36% of the copy. Its replicas were replaced after `replace_after`: index replicas of 2.1 GB in 26 s, and shards of 0.7 GB in 29 to 91 s |
+| 20 to 52 | About 40,000 writes/s, and 500,000 verified rows/s. The copy ended at 45 minutes |
+| 52 | Ready, with no difference. The cutover took 0.48 s, and the rollback 0.43 s |
+
+The filters and the memory together lowered the lookups from 65 to 50 CPU-seconds in 30 s, and the data blocks' part from 28 to 10. They were not measured apart.
+The filters help only a table whose rows are mostly in the base layer: a shard, or this generated source. A real source would read a data block for each of these writes.
+
+**Wrong guess: that a tenth of the rows predicts the rate.** The rehearsals predicted 20 minutes, but their hot rows were a tenth too. The next rehearsal needs the full row count for the writes, even if it copies less.
