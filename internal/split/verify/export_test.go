@@ -17,3 +17,6 @@ const MaxTaskCount = maxTaskCount
 
 // MaxQueuedRangeCount exports maxQueuedRangeCount.
 const MaxQueuedRangeCount = maxQueuedRangeCount
+
+// BaseTaskCount exports baseTaskCount.
+const BaseTaskCount = baseTaskCount

@@ -98,7 +98,7 @@ func TestSlowVerificationKeepsTheCopyFromRunningAhead(t *testing.T) {
 		p.verifyDelay = 3 * time.Second
 		p.afterCopy = func(change.KeyRange) {
 			backlog := p.copier.GetProgress().RowCount - p.verifiedRowCount.Load()
-			if backlog > (verify.MaxTaskCount+verify.MaxQueuedRangeCount+1)*copyRangeRowCount {
+			if backlog > (verify.BaseTaskCount+verify.MaxQueuedRangeCount+1)*copyRangeRowCount {
 				t.Errorf("%d copied rows are not verified", backlog)
 			}
 		}
