@@ -76,6 +76,10 @@ Under a load of Rails-like transactions through the proxy, the same schema passe
 stall of 216 ms and no client error. That cutover took 209 s on 3 such cores, and the run ended there. Each table's rules
 listed all 491 foreign keys twice, so `list_foreign_keys()` now takes a table. The gain of that was not measured.
 
+Six of its tables passed the whole cycle under that load, with 2 shards and 21,000 rows: a canary, the cutover, verify and the
+rollback. The 777 transactions had no error and matched the clients' model, and the longest stall was 226 ms. The keys to the
+other tables were relaxed. A first attempt with five tables was rightly refused, because a trigger of `fees` writes the sixth.
+
 ## The time of `start`
 
 Every shard was rehearsed, and then installed, under one lock of its database. One shard's installation costs about 0.25 s of
