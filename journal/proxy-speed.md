@@ -9,8 +9,8 @@ timed beside PgBouncer. `scripts/compare-proxy.sh` now does that in each phase o
 A round trip needs two reads and two writes, and at most one `epoll_wait` for each read. PgBouncer makes the same calls, so
 its cost is the floor. A write to loopback also runs the receiver's TCP path and wakes it. In a profile with one processor,
 system calls took 54% of the proxy, of which 33 points were the two writes. Routing took 22%: planning 0.7, `queries`
-accounting 3.6, the side check's messages 4.8. So planning, accounting and locks were left alone. The rest of the gap to
-PgBouncer was in wake-ups, of which the floor has at most two per transaction.
+accounting 3.6, the side check's messages 4.8. So planning, accounting and locks were left alone. Wake-ups came first,
+of which the floor has at most two per transaction.
 
 ## The proxy
 
@@ -57,8 +57,33 @@ makes every reset a full one.
 Waiting briefly for a busy warm connection, instead of warming another, would add that wait to statements for good. It was
 not built. `DISCARD SEQUENCES` still precedes a write on a connection that has changed owners.
 
+## Result
+
+On a quiet 32-core VM, with 4 cores for the proxy. The first three columns are one run each, and each adds to the one before.
+The host withheld 20, 0 and 4 CPU seconds from them. The last has three runs, and also later changes outside the proxy.
+
+| | ac284f3b | `GOMAXPROCS` | Suspension and the fence | Pools, warm-up and resets |
+|---|---|---|---|---|
+| Cut over: prepared reads/s | 48,100 | 58,500 | 51,500 | 54,900 to 62,700 |
+| Cut over: the proxy's µs per write at 10,000/s | 148 | 110 | 121 | 108 to 111 |
+| Rolled back: the same | 174 | 146 | 109 | 100 to 109 |
+| Rolled back: median write, ms | 2.37 | 2.23 | 1.71 | 1.53 to 1.69 |
+| A cutover under load: the backends' CPU s; longest write, s | 44; 1.23 | 24; 0.81 | 28; 0.69 | 21 to 22; 0.36 to 0.49 |
+
+The fence's change affects only the rolled-back rows. Suspension shows no gain beyond the noise, and the
+first column is inflated by the host. The pool's changes were not timed apart, and no case has resets or `prepare`'s triggers.
+
+| Target | Result |
+|---|---|
+| Twice PgBouncer's best rate | Missed: 1.86 times with prepared statements, 1.5 with its own protocol |
+| 1.3 times its CPU | Missed: 2.1 and 2.6 times. Four saturated processors cost twice PgBouncer's one, for a reason that was not profiled |
+| 0.25 ms more at the median, and 1 ms at p99, by key or `id` | Met after a cutover, barely: 0.24 to 0.25 and 0.65. Missed after a rollback, where a read waits for the ownership: 0.6 and 1.4 |
+| 20 ms more across shards | Met under light load: 8.4. Not measured at 40,000 writes/s |
+| 10,000 idle clients in 500 MB | Met: 412 |
+
 ## Wrong guesses
 
+- Removing the wake-up between the goroutines was expected to gain the most.
 - The read deadline as a wake-up first also hid a client's write timeout, which is the same error.
 - The test of the short reset compared `pg_backend_pid()`. That function needs the source, so each session had a full
   reset, and the test passed against a broken short one. When it still passed, that showed the cost of `prepare`'s triggers.
