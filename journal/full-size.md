@@ -65,8 +65,7 @@ The worker was destroyed at 5% of the copy and drained at once, on purpose, beca
 | 30 minutes | With 820 million rows verified, the machine time for a further 13 minutes was not available. `bench` was cut off from the splitters, so that its step failed, the load ended and the checks ran |
 | After that | Verification ran at over 2 million rows/s without load. It then stood still for 3 minutes while the final comparison's exports ran, and was at 85% when the workers were released |
 
-## Left open
-- No cutover or rollback was run with 1.2 billion rows, and no run waited for `replace_after`.
+## Left open after those attempts
 - Whether a source host of its own needs the pause for an idle core.
 - Search p99. The workers lost 0.3 of a core to other VMs on average and up to 1, and a search for all accounts waits for the slowest of 32 partitions. With 300 million rows, the p99 inside ten search nodes was under 51 ms.
 - Exports can starve verification, probably because a slot goes to the oldest work, and a worker's store has one slot.
@@ -114,8 +113,26 @@ It had 57 workers and the first four changes above, and all settings but `replac
 | 20 | A worker was destroyed at 36% of the copy. Its replicas were replaced after `replace_after`: index replicas of 2.1 GB in 26 s, and shards of 0.7 GB in 29 to 91 s |
 | 20 to 52 | About 40,000 writes/s, and 500,000 verified rows/s. The copy ended at 45 minutes |
 | 52 | Ready, with no difference. The cutover took 0.48 s, and the rollback 0.43 s |
+| 53 to 60 | The second verify reached 11% in 6 minutes, which projects to 50. The machine time did not allow that, so the step was failed on purpose, by pausing the total table's sink and restarting the coordinator. **The second cutover did not run** |
+| 60 to 81 | `bench` checked 205 million operations, and 11.0 billion rows on all nine copies: no anomaly. It needed 27 GiB, which was its `GOMEMLIMIT` |
+
+| Figure | Result |
+|---|---|
+| Writes not served | 9.6 million of 146 million. The last write of over 2 s was in minute 20. 3.4 million had an unknown outcome |
+| Write p50 and p99 | 31 and 154 ms before the split; 62 and 532 ms between the copy's end and ready; 16 and 219 ms after the cutover |
+| Longest write in a handoff; largest lag | 0.42 s; 10 s |
+| Search p50 and p99 | 30 and 257 ms for one account, and 178 ms and 9.1 s for all. 499 were not served. With no bulk work the p99 was still 179 ms and 1.4 s. No profile was taken |
+| Rows copied again | 12 million |
+| Largest worker node; fullest worker; all workers' disks | 1,829 MiB; 18.2 GB; 844 GB |
+| A verify without load, stopped at 10% | 1.2 million rows/s. What limited it is not known |
 
 The filters and the memory together lowered the lookups from 65 to 50 CPU-seconds in 30 s, and the data blocks' part from 28 to 10. They were not measured apart.
 The filters help only a table whose rows are mostly in the base layer: a shard, or this generated source. A real source would read a data block for each of these writes.
 
 **Wrong guess: that a tenth of the rows predicts the rate.** The rehearsals predicted 20 minutes, but their hot rows were a tenth too. The next rehearsal needs the full row count for the writes, even if it copies less.
+
+Left open:
+- A lookup costs the leader 40 to 55 µs, and only the leader makes them. That, not verify, is what to lower or to move to the followers.
+- An overloaded leader's goodput falls to a fraction of its capacity, and stays there for minutes. It was not profiled in that state.
+- While verification times out the copy is not held back. It ended up 330 million rows ahead.
+- Search p99, and whether a second request to another replica would hide a host's steal time.
