@@ -86,3 +86,26 @@ func TestJoinDoesNotHideALostHandoffFromTheConfirmation(t *testing.T) {
 		t.Fatalf("the join returned error %v, expected Unavailable", err)
 	}
 }
+
+func TestBatchDoesNotHideALostHandoffFromTheConfirmation(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.stopStreams()
+	state, err := s.stores[1].PollState(s.ctx)
+	requireNoError(t, err)
+	cursor := state.FindCursor(change.TotalLog).Position
+	// The lock keeps the shard from reading the source's history.
+	s.begin(s.source, "LOCK "+s.getMetadata()+".ownership")
+	s.exec(s.shards[0], "UPDATE "+s.getMetadata()+".ownership SET confirmed_incarnation = ''")
+	page := change.Page{After: cursor, Through: cursor}
+	for _, kind := range []change.RecordKind{change.RecordFence, change.RecordRelease} {
+		page.Through++
+		version := change.Version{Epoch: change.InitialEpoch, Position: page.Through}
+		page.Records = append(page.Records,
+			change.Record{Kind: kind, Position: page.Through, Origin: change.TotalLog, Version: version})
+	}
+	_, err = s.stores[1].Apply(s.ctx, &change.Batch{Log: change.TotalLog, ReaderTerm: s.term, Page: page})
+	if !failure.Is(err, failure.Unavailable) {
+		t.Fatalf("the batch returned error %v, expected Unavailable", err)
+	}
+	s.assertQuery(s.shards[0], "SELECT epoch FROM "+s.getMetadata()+".ownership", "1")
+}

@@ -10,6 +10,14 @@ import (
 
 // applyBatch advances the state of w's transaction over batch, and stores the accepted records.
 func (k *Sink) applyBatch(ctx context.Context, w *rowWriter, batch *change.Batch) (change.BatchResult, error) {
+	// A restored store may still find a handoff that it has lost in its peer's log. Applied again, that would make it the
+	// owner without the rows that it has lost since, and the confirmation would find equal epochs.
+	for _, shard := range w.State.UnconfirmedShards {
+		isHandoff := func(record change.Record) bool { return record.IsHandoff() && record.Shard == shard }
+		if k.store.HasLog() && slices.ContainsFunc(batch.Records, isHandoff) {
+			return change.BatchResult{}, k.store.Confirmation.NewUnconfirmedError(shard)
+		}
+	}
 	w.isStream = true
 	if !w.resolvesConflicts {
 		w.UseBatchVersions()
