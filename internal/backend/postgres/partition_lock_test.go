@@ -61,8 +61,9 @@ func TestIndexBuildHoldsNoPartitionWhileItWaitsForAnother(t *testing.T) {
 		defer connection.Close(s.ctx)
 		return script.Indexes[0].Build(s.ctx, connection)
 	})
+	// Before that, the concurrent build of each other partition can wait for a snapshot, such as this query's.
 	s.waitForResult(s.source,
-		"SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'", "1")
+		"SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'relation'", "1")
 	s.exec(alteration, "LOCK month_1 NOWAIT")
 	requireNoError(t, alteration.Commit(s.ctx))
 	requireNoError(t, build.Wait())
