@@ -11,7 +11,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/backend/opensearch/localserver"
 	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
@@ -36,11 +38,16 @@ func startSecuredOpenSearch(t *testing.T) *httptest.Server {
 	}
 	t.Cleanup(server.Kill)
 	forwarder := httputil.NewSingleHostReverseProxy(must(url.Parse(server.URL)))
+	var firstStatistics sync.Once
 	proxy := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if name, password, _ := request.BasicAuth(); name != "splitter" || password != openSearchPassword {
 			t.Errorf("%s %s lacks the credentials", request.Method, request.URL)
 			http.Error(writer, "Unauthorized", http.StatusUnauthorized)
 			return
+		}
+		// A server that has just started is slower than the timeout of `status`, and must pass `check`.
+		if strings.Contains(request.URL.Path, "/_stats/docs") {
+			firstStatistics.Do(func() { time.Sleep(2 * time.Second) })
 		}
 		forwarder.ServeHTTP(writer, request)
 	}))

@@ -14,6 +14,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 const (
@@ -35,12 +36,12 @@ type nodeObservation struct {
 }
 
 func (s *Service) serveCheck(ctx context.Context, _ string, _ admin.Empty) (admin.CheckResult, error) {
-	o := s.observe(ctx)
-	nodes := mapParallel(o.State.ListNodes(s.Cluster), func(record controller.NodeRecord) nodeObservation {
-		description, err := s.describeNode(ctx, record.Address)
-		return nodeObservation{record, description, err}
-	})
-	findings := []admin.Finding{checkReachability(o, nodes, s.Cluster.PostgreSQL != nil), checkDescriptors(nodes)}
+	o, nodes, reachability := s.observeParties(ctx, statusTimeout)
+	// A party that is busy or has just started is not down.
+	if reachability.Severity == admin.SeverityFailure && wait.Sleep(ctx, time.Second) {
+		o, nodes, reachability = s.observeParties(ctx, storeTimeout)
+	}
+	findings := []admin.Finding{reachability, checkDescriptors(nodes)}
 	if shortage := describeReplicaShortage(s.Cluster, o.State); shortage != "" {
 		findings = append(findings, newFinding("replicas", admin.SeverityFailure, replicaShortageFix, "%s", shortage))
 	}
@@ -60,6 +61,16 @@ func (s *Service) serveCheck(ctx context.Context, _ string, _ admin.Empty) (admi
 	}
 	hasFailed := slices.ContainsFunc(findings, func(finding admin.Finding) bool { return finding.Severity == admin.SeverityFailure })
 	return admin.CheckResult{HasPassed: !hasFailed, Findings: findings}, nil
+}
+
+// observeParties queries the controller, the stores and the nodes, and returns the finding on their reachability.
+func (s *Service) observeParties(ctx context.Context, timeout time.Duration) (*observation, []nodeObservation, admin.Finding) {
+	o := s.observe(ctx, timeout)
+	nodes := mapParallel(o.State.ListNodes(s.Cluster), func(record controller.NodeRecord) nodeObservation {
+		description, err := s.describeNode(ctx, record.Address)
+		return nodeObservation{record, description, err}
+	})
+	return o, nodes, checkReachability(o, nodes, s.Cluster.PostgreSQL != nil)
 }
 
 func newFinding(name string, severity admin.Severity, fix, format string, args ...any) admin.Finding {

@@ -45,8 +45,8 @@ type storeObservation struct {
 	err        error
 }
 
-func (s *Service) observe(ctx context.Context) *observation {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+func (s *Service) observe(ctx context.Context, timeout time.Duration) *observation {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	o := &observation{}
 	var group sync.WaitGroup
@@ -79,7 +79,7 @@ func (s *Service) serveStatus(ctx context.Context, _ string, _ admin.Empty) (*ad
 }
 
 func (s *Service) buildStatus(ctx context.Context) *admin.Status {
-	o := s.observe(ctx)
+	o := s.observe(ctx, statusTimeout)
 	status := &admin.Status{
 		Time: time.Now().UTC(), Table: s.Cluster.Schema.Table, LastVerify: o.State.LastVerify, Events: o.Events, Problems: []string{},
 	}
