@@ -98,9 +98,17 @@ func TestGatewayThatMissesTheUpgradeIsRefused(t *testing.T) {
 			methods = append(methods, http.MethodGet)
 		}
 		for _, method := range methods {
-			if status, body := s.sendHTTP(name, method, newKey(300), nil); status < 500 || !strings.Contains(body, "release") {
-				t.Errorf("%s answers %s with %d, expected an error that names its release: %s", name, method, status, body)
-			}
+			// The old gateway retries until its deadline, and reports only a timeout if that ends during an attempt.
+			waitUntil(t, name+" answers "+method+" without a timeout", operationTimeout, func() bool {
+				status, body := s.sendHTTP(name, method, newKey(300), nil)
+				if status == http.StatusGatewayTimeout && !strings.Contains(body, "release") {
+					return false
+				}
+				if status < 500 || !strings.Contains(body, "release") {
+					t.Errorf("%s answers %s with %d, expected an error that names its release: %s", name, method, status, body)
+				}
+				return true
+			})
 		}
 		s.restartNode(name)
 		s.requireAllCopies()
