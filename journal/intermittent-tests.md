@@ -109,3 +109,12 @@ At that concurrency other causes showed:
 | `random-recover`: a copy of 5,000 rows took 120 s | With more cores than nodes, sinks lower their priority, and the other jobs' processes starved them until they lost their leaders. Users' other programs can do the same | CI sets `GOMAXPROCS=8`, so it no longer exercises that priority. The product is unchanged |
 | Django's migration under load got 40P01 on the unsplit database | One transaction altered three tables | Under load each transaction alters one table. Another alters three without load |
 | OpenSearch's `IndexFollowsMigrations` reached its 2 minutes | A restart of the server took 100 s of them | CI runs its JVM without the optimizing compiler: 29 instead of 64 CPU-seconds for a start |
+
+## Three failures in one run of CI
+| Test | Cause | Change |
+|---|---|---|
+| `TestIndexBuildHoldsNoPartitionWhileItWaitsForAnother`; 1 of 150 runs | It waited for any lock wait, and an earlier partition's concurrent build can wait for the snapshot of the test's own query | It waits for a relation's lock: 0 of 150 |
+| `TestGatewayThatMissesTheUpgradeIsRefused`, version 1; 1 of 24 runs | That release retries the refused write until its deadline, and reports only the timeout if it ends during an attempt | The request is repeated after such a timeout. Any other answer is judged as before |
+| `check` on a newly started OpenSearch; not reproduced | It reported a party as down. By reading, it had the 1.5 s timeout of `status` | It asks again, for up to 10 s. The test delays one response by 2 s |
+
+The same suite took 19 minutes on a VM without steal time and 32 in CI, with the CPU saturated in both. `.ci/run` now runs 6 jobs at once on 32 cores, instead of 10.
