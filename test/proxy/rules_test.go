@@ -31,6 +31,11 @@ const rulesSchema = `CREATE FUNCTION add_note(id int8) RETURNS void LANGUAGE plp
 	CREATE TABLE parts (id int8 PRIMARY KEY, box_id int8 NOT NULL REFERENCES boxes, account_id int8 NOT NULL);
 	INSERT INTO boxes SELECT id, id FROM accounts;
 	INSERT INTO parts SELECT id, id, id FROM accounts;
+	CREATE TABLE lids (id int8 PRIMARY KEY, box_id int8 NOT NULL REFERENCES boxes);
+	GRANT SELECT ON boxes TO PUBLIC;
+	CREATE FUNCTION double(int8) RETURNS int8 IMMUTABLE RETURN 2 * $1;
+	CREATE FUNCTION triple(int8) RETURNS int8 IMMUTABLE RETURN 3 * $1;
+	ALTER TABLE lids ADD CHECK (triple(id) >= 0);
 	ALTER TABLE boxes ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 	CREATE POLICY hidden ON boxes USING (false);
 	CREATE TABLE stamps (id bigserial PRIMARY KEY, account_id int8 NOT NULL);
@@ -110,7 +115,7 @@ func TestRoutingRules(t *testing.T) {
 	t.Parallel()
 	c := createFreightServers(t)
 	runSQL(t, c.sourceURL, freightSchema+";"+rulesSchema)
-	tables := []string{"--colocate", "labels", "--colocate", "boxes", "--colocate", "parts", "--colocate", "stamps"}
+	tables := strings.Fields("--colocate labels --colocate boxes --colocate parts --colocate lids --colocate stamps")
 	c.startNodes(false, append(tables, freightGroupFlags...)...)
 	runCase := func(name string, run func(client sqlClient)) {
 		t.Run(name, func(t *testing.T) {
@@ -187,9 +192,9 @@ func TestRoutingRules(t *testing.T) {
 			"BEGIN", "SET LOCAL tablesplit.shard_key = {a}", update+" => UPDATE 4", "COMMIT", update+" => TS005",
 			"BEGIN", "SELECT set_config('tablesplit.shard_key', '{a}', true)", update+" => UPDATE 4", "COMMIT",
 			"SET tablesplit.shard_key = 'none'", update+" => 22023", "SET tablesplit.shard_key = {a}", update+" => UPDATE 4")
-		rows := strings.NewReader(accountReplacer.Replace("1000\t{a}\n"))
-		must(client.PgConn().CopyFrom(client.Context(), rows, "COPY shipments (id, account_id) FROM STDIN"))
-		client.run("RESET ALL", update+" => TS005", "DELETE FROM shipments WHERE id = 1000 => DELETE 1")
+		rows := strings.NewReader(accountReplacer.Replace("copied\t{a}\n"))
+		must(client.PgConn().CopyFrom(client.Context(), rows, "COPY shipments (tracking, account_id) FROM STDIN"))
+		client.run("RESET ALL", update+" => TS005", "DELETE FROM shipments WHERE tracking = 'copied' => DELETE 1")
 	})
 	runCase("generated ids", func(client sqlClient) {
 		shards := map[int]bool{}
@@ -304,6 +309,22 @@ func TestRoutingRules(t *testing.T) {
 		runSQL(client.T, c.shards.GetURL("postgres"), "CREATE ROLE guest; GRANT guest TO application")
 		client.run("SET ROLE guest", "SELECT count(*) FROM shipments WHERE id = 999 => 42501",
 			"SELECT count(*) FROM shipments WHERE account_id = {a} => 42501", "RESET ROLE")
+	})
+	runCase("a child is inserted below a parent that a policy hides", func(client sqlClient) {
+		for account := range accountCount {
+			client.run(fmt.Sprintf("INSERT INTO lids VALUES (%[1]d, %[1]d) RETURNING account_id => %[1]d", account),
+				fmt.Sprintf("DELETE FROM lids WHERE id = %d => DELETE 1", account))
+		}
+		client.run("INSERT INTO lids VALUES (99, 99) => 23503", "INSERT INTO lids VALUES (98, {a}), (99, {b}) => TS005")
+		// A role that may not insert cannot tell from TS005 that another shard has the parent.
+		for role, expected := range map[string]string{"application": "TS005", "guest": "42501"} {
+			client.run("BEGIN", "UPDATE shipments SET weight = 0 WHERE id = {a}", "SET LOCAL ROLE "+role,
+				"INSERT INTO lids VALUES (99, {b}) => "+expected, "ROLLBACK")
+		}
+	})
+	runCase("a write can call only the functions that the shards have", func(client sqlClient) {
+		client.run("BEGIN", "UPDATE shipments SET weight = triple(2) WHERE id = {a} RETURNING weight => 6",
+			"UPDATE shipments SET weight = double(2) WHERE id = {a} => TS005", "ROLLBACK")
 	})
 	runCase("DDL that the split cannot follow is refused", func(client sqlClient) {
 		for _, refused := range []string{

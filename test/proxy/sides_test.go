@@ -100,6 +100,12 @@ func TestTransactionsOnDifferentSides(t *testing.T) {
 		issued := client.query("DELETE FROM shipments WHERE account_id = {a} AND id = " + next + " - 1 RETURNING id")
 		client.run(fmt.Sprintf(insert, issued, "{b}") + " => INSERT 0 1")
 	})
+	runCase("an explicit id waits for the transaction that has generated it", testUncommittedGeneratedID)
+	runCase("an id does not repeat under a named shard key", testUniqueValuesUnderNamedKey)
+	runCase("bulk writers of different ids do not deadlock", testBulkWritersOfDifferentValues)
+	runCase("a bulk writer excludes the writer of one of its ids", testBulkWriterBesideSingleValue)
+	runCase("a duplicate of a relaxed key fails reads and the rollback", c.testDuplicateOfRelaxedKey)
+	runCase("known bug: a sequence reaches an explicit id of another shard", c.testIDThatSequenceReachesLater)
 	runCase("an update that keeps its id does not wait for the total table", func(client, _ sqlClient) {
 		c.runCommand("pause", "total")
 		defer c.runCommand("resume", "total")
@@ -199,14 +205,6 @@ func TestTransactionsOnDifferentSides(t *testing.T) {
 			"SELECT FROM secrets WHERE account_id = {a} => TS002")
 		c.runCommand("resume", "shard/1")
 		client.requireAvailable(read, "6")
-	})
-	runCase("known bug: an explicit id repeats a generated one that is uncommitted", func(first, second sqlClient) {
-		first.requireAvailable("UPDATE accounts SET balance = 0 WHERE id = {a}", "UPDATE 1")
-		first.run("BEGIN")
-		id := first.query("INSERT INTO shipments (account_id) VALUES ({a}) RETURNING id")
-		// Once the second insert waits or fails, remove the known issue.
-		second.requireAvailable("INSERT INTO shipments (id, account_id) VALUES ("+id+", {b})", "INSERT 0 1")
-		first.run("ROLLBACK")
 	})
 	// As after a restore from before the split, the source has no metadata, and no node can repair that.
 	c.stopNodes(config.RoleSplitter, config.RoleGateway)

@@ -5,8 +5,12 @@ import (
 	"hash/maphash"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 )
 
@@ -229,18 +233,77 @@ func (s *session) locateRows(
 	if located, count, err = s.queryShards(total, lookup); err != nil {
 		return nil, false, err
 	}
-	// A policy can hide a parent from the client, and not its children.
-	for index := 0; index < len(s.routing.target.Children) && count < rowCount; index++ {
-		ofChildren, _, err := s.queryShards(total, &s.routing.target.Children[index])
+	if count < rowCount {
+		hidden, err := s.locateHiddenParents()
 		if err != nil {
 			return nil, false, err
 		}
-		located = append(located, ofChildren...)
+		located = append(located, hidden...)
 	}
 	for _, shard := range located {
 		shards = addShard(shards, shard)
 	}
 	return shards, true, nil
+}
+
+// mayReferToHiddenRowQuery takes a child's table and its parent's.
+const mayReferToHiddenRowQuery = `SELECT pg_catalog.has_any_column_privilege($1::pg_catalog.text, 'INSERT')
+	AND pg_catalog.row_security_active($2::pg_catalog.text)`
+
+// locateHiddenParents returns the shards of the parents that a policy may hide from the client, who can still use their
+// children and insert others. It follows R26's wait.
+func (s *session) locateHiddenParents() (shards []int, _ error) {
+	target, total := &s.routing.target, destination{side: s.proxy.sourceSide}
+	for index := range target.Children {
+		located, _, err := s.queryShards(total, &target.Children[index])
+		if err != nil {
+			return nil, err
+		}
+		shards = append(shards, located...)
+	}
+	for _, parent := range target.Parents {
+		values, err := s.runQuery(total, mayReferToHiddenRowQuery,
+			s.proxy.quoteSourceTable(parent.Child), s.proxy.quoteSourceTable(parent.Table))
+		if err != nil {
+			return nil, err
+		}
+		if values[0] != "t" {
+			continue
+		}
+		located, err := s.queryShardsAsProxy(&parent.RowLookup)
+		if err != nil {
+			return nil, err
+		}
+		shards = append(shards, located...)
+	}
+	return shards, nil
+}
+
+func (p *Proxy) quoteSourceTable(table *route.Table) string {
+	return pgx.Identifier{p.sourceSide.schema, table.Name}.Sanitize()
+}
+
+// queryShardsAsProxy returns the shards of a lookup's rows in the total table. Like an index or a foreign key's check, it
+// sees the rows that the client may not read. The caller has verified that the client's role may run such a check.
+func (s *session) queryShardsAsProxy(lookup *route.RowLookup) ([]int, error) {
+	s.proxy.metrics.lookupCount.Add(1)
+	var keys []string
+	err := s.runUnlocked(func() (err error) {
+		keys, err = s.proxy.source.FindKeys(lookup)
+		return err
+	})
+	const dataException, undefinedFunction = "22", "42883"
+	switch code := pgwire.GetCode(err); {
+	case s.failure != nil:
+		return nil, s.failure
+	case strings.HasPrefix(code, dataException):
+		return nil, nil // The statement fails on the same value.
+	case code == undefinedFunction:
+		return nil, route.ErrUnknownValue // The type's operator is not in pg_catalog.
+	case err != nil:
+		return nil, errors.Join(errRetry, err)
+	}
+	return s.proxy.computeShards(keys)
 }
 
 // queryShards returns the shards of the rows that a side has for a lookup, and their number. It runs as the client.

@@ -19,9 +19,21 @@ var errValueNotYetIssued = &route.Refusal{
 	Fix:    "Leave the value to the column's default.",
 }
 
-// requireUnreservedValues refuses a value such as max(id) + 1. One server would instead fail the later insert that draws it
-// from the sequence, but that shard's index does not have this row.
-func (s *session) requireUnreservedValues(lookup *route.RowLookup, target *side) error {
+var errOpenInsert = errors.New("a transaction on another side, which may have generated the unique value, is still open")
+
+// sideSequence is a sequence of a write side.
+type sideSequence struct {
+	source.SequenceRange
+	side   *side
+	server *source.Source
+}
+
+// checkSequenceRanges handles the written values that belong to the sequence of another write side than target.
+//
+//   - One that it has issued may be in an uncommitted row, which no lookup sees. So that row's transaction has to end first.
+//   - One that a shard is about to issue, such as max(id) + 1, is refused. One server would instead fail the later insert
+//     that draws it, but that shard's index does not have this row. The source's index does get it.
+func (s *session) checkSequenceRanges(lookup *route.RowLookup, target *side) error {
 	if len(lookup.Columns) > 1 || lookup.Columns[0].Type != route.IntegerType {
 		return nil
 	}
@@ -34,40 +46,97 @@ func (s *session) requireUnreservedValues(lookup *route.RowLookup, target *side)
 		index, _ := slices.BinarySearch(values, first)
 		return index < len(values) && values[index] <= last
 	}
-	for _, other := range s.proxy.shardSides {
-		if other == target || !s.routing.ownership.IsCutOver(other.shard) {
+	sequences, err := s.listOtherSequences(lookup, target)
+	if err != nil {
+		return err
+	}
+	for _, sequence := range sequences {
+		if !hasValueIn(sequence.Minimum, sequence.Maximum) {
 			continue
 		}
-		ranges, err := s.listSequenceRanges(other, lookup)
+		var last *int64
+		err := s.runOwnQuery(func() (err error) {
+			last, err = sequence.server.ReadLastValue(sequence.OID)
+			return err
+		})
+		switch {
+		case err != nil, last == nil: // An application that gives every value itself never uses the sequence.
+		case !sequence.side.isSource() && *last < sequence.Maximum &&
+			hasValueIn(*last+1, *last+min(reservedValueCount, sequence.Maximum-*last)):
+			err = errValueNotYetIssued
+		case hasValueIn(sequence.Minimum, *last):
+			err = s.awaitOpenInserts(sequence)
+		}
 		if err != nil {
 			return err
-		}
-		for _, sequence := range ranges {
-			if sequence.Schema != other.schema || !hasValueIn(sequence.Minimum, sequence.Maximum) {
-				continue
-			}
-			var last *int64
-			if err := s.runUnlocked(func() (err error) {
-				last, err = other.database.catalog.ReadLastValue(sequence.OID)
-				return err
-			}); err != nil {
-				return cmp.Or(s.failure, errors.Join(errRetry, err))
-			}
-			// An application that gives every value itself never uses the sequence.
-			if last != nil && *last < sequence.Maximum &&
-				hasValueIn(*last+1, *last+min(reservedValueCount, sequence.Maximum-*last)) {
-				return errValueNotYetIssued
-			}
 		}
 	}
 	return nil
 }
 
-// listSequenceRanges returns those of a lookup's column in every schema of a shard's database.
-func (s *session) listSequenceRanges(shard *side, lookup *route.RowLookup) ([]source.SequenceRange, error) {
-	description, err := s.getDescription(shard.database.catalog)
-	if err != nil {
-		return nil, err
+// listOtherSequences returns the sequences that fill a lookup's column on the write sides other than target.
+func (s *session) listOtherSequences(lookup *route.RowLookup, target *side) (sequences []sideSequence, _ error) {
+	column, d := [2]string{lookup.Table.Name, lookup.Columns[0].Name}, s.newDecider()
+	hasSource := false
+	for shard := range d.shards {
+		other := d.getWriteSide(shard)
+		if other == target || other.isSource() && hasSource {
+			continue
+		}
+		// Any description has the source's ranges, and the statement needs that of target anyway.
+		described := other.database.catalog
+		if other.isSource() {
+			described, hasSource = target.database.catalog, true
+		}
+		description, err := s.getDescription(described)
+		if err != nil {
+			return nil, err
+		}
+		ranges, server := description.Ranges[column], described.Source
+		if other.isSource() {
+			ranges, server = description.SourceRanges[column], s.proxy.source
+		}
+		for _, values := range ranges {
+			if values.Schema == other.schema {
+				sequences = append(sequences, sideSequence{values, other, server})
+			}
+		}
 	}
-	return description.Ranges[[2]string{lookup.Table.Name, lookup.Columns[0].Name}], nil
+	return sequences, nil
+}
+
+// awaitOpenInserts returns when the transactions that have inserted a value of sequence before the call have ended.
+func (s *session) awaitOpenInserts(sequence sideSequence) error {
+	var held hold
+	defer s.endHold(&held)
+	var awaitedIDs []string
+	for {
+		var openIDs []string
+		if err := s.runOwnQuery(func() (err error) {
+			openIDs, err = sequence.server.ListOpenInserts(sequence.SequenceRange)
+			return err
+		}); err != nil {
+			return err
+		}
+		if awaitedIDs != nil {
+			openIDs = slices.DeleteFunc(openIDs, func(id string) bool { return !slices.Contains(awaitedIDs, id) })
+		}
+		if awaitedIDs = openIDs; len(awaitedIDs) == 0 {
+			return nil
+		}
+		if s.hasOwnershipChanged() {
+			return errRetry
+		}
+		if err := s.awaitRetry(&held, errOpenInsert); err != nil {
+			return err
+		}
+	}
+}
+
+// runOwnQuery calls query, which uses one of the proxy's own connections. If that fails, the statement is routed again.
+func (s *session) runOwnQuery(query func() error) error {
+	if err := s.runUnlocked(query); err != nil {
+		return cmp.Or(s.failure, errors.Join(errRetry, err))
+	}
+	return nil
 }

@@ -147,7 +147,11 @@ func (s *session) tryDivided(subject *subject) error {
 func (s *session) chooseDestination(subject *subject) (destination, error) {
 	plan, d := subject.plan, s.newDecider()
 	if plan.Has(route.AcceptsNamedKey) {
-		if shard, isNamed, err := s.findNamedShard(subject); err != nil || isNamed {
+		shard, isNamed, err := s.findNamedShard(subject)
+		if isNamed && plan.WritesUniqueValues() {
+			err = s.resolveKeys(subject)
+		}
+		if err != nil || isNamed {
 			return chooseUnlessFailed(d, plan, shard, err)
 		}
 	}

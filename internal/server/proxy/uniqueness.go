@@ -1,16 +1,12 @@
 package proxy
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/zeebo/xxh3"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
@@ -21,22 +17,9 @@ import (
 //
 //  1. It takes an advisory lock on the value, on the source. That part of the transaction ends after the one with the
 //     writes, so every earlier writer of the value, through any proxy, has then committed or rolled back.
+//     A sequence's values take no lock, so checkSequenceRanges stands in for theirs.
 //  2. It waits for the total table, which then has those writers' rows.
 //  3. It looks there for the value in another shard.
-
-// maxValueLockCount limits a transaction's share of the server's lock table. Beyond it, it locks all values of a table.
-const maxValueLockCount = 500
-
-// lockValuesQuery takes the table, its lock and the values' locks. It returns the role's rights.
-const lockValuesQuery = `SELECT pg_catalog.has_any_column_privilege(name, 'INSERT, UPDATE'),
-	pg_catalog.has_table_privilege(name, 'SELECT'), pg_catalog.row_security_active(name),
-	CASE WHEN $3::pg_catalog.int8[] = '{}' THEN pg_catalog.pg_advisory_xact_lock($2::pg_catalog.int8)
-		ELSE pg_catalog.pg_advisory_xact_lock_shared($2) END,
-	(SELECT pg_catalog.count(pg_catalog.pg_advisory_xact_lock(key)) FROM pg_catalog.unnest($3) key)
-	FROM (SELECT $1::pg_catalog.text) given(name)`
-
-// tableRights are those of the client's role.
-type tableRights struct{ canWrite, canRead, hasRowSecurity bool }
 
 var errValueInOtherShard = &route.Refusal{
 	Reason: "the statement may write a unique value that a row of another shard has",
@@ -76,7 +59,7 @@ func (s *session) requireUniqueValues(found *subject, chosen destination) error 
 	}
 	rights, hadState := make([]tableRights, len(written)), s.hasAnyState()
 	for index := range written {
-		err := s.requireUnreservedValues(&written[index], chosen.side)
+		err := s.checkSequenceRanges(&written[index], chosen.side)
 		if err != nil {
 			return err
 		}
@@ -116,48 +99,6 @@ func (s *session) hasValues(chosen destination, lookups []route.RowLookup) (bool
 	return true, nil
 }
 
-// listValueLocks returns the sorted lock keys of a lookup's values, or none if it has over maxCount.
-func listValueLocks(lookup *route.RowLookup, maxCount int) (keys []string) {
-	hashes := []uint64{xxh3.HashString(lookup.Table.Name)}
-	for index, column := range lookup.Columns {
-		if column.Type == route.OtherType && column.TypeName != "citext" {
-			continue // Equal values can have several texts.
-		}
-		values := slices.Compact(slices.Sorted(slices.Values(lookup.Values[index])))
-		if len(hashes)*len(values) > maxCount {
-			return nil
-		}
-		var combined []uint64
-		for _, hash := range hashes {
-			for _, value := range values {
-				combined = append(combined, xxh3.HashStringSeed(column.Name+" "+strings.ToLower(value), hash))
-			}
-		}
-		hashes = combined
-	}
-	for _, hash := range slices.Sorted(slices.Values(hashes)) {
-		keys = append(keys, formatLockKey(hash))
-	}
-	return keys
-}
-
-func formatLockKey(hash uint64) string { return strconv.FormatInt(int64(hash), 10) }
-
-func (s *session) lockValues(lookup *route.RowLookup) (tableRights, error) {
-	routing, source := &s.routing, s.proxy.sourceSide
-	keys := listValueLocks(lookup, maxValueLockCount-routing.transaction.valueLockCount)
-	table := pgx.Identifier{source.schema, lookup.Table.Name}.Sanitize()
-	routing.isAwaitingLock = true
-	values, err := s.runQuery(destination{side: source}, lockValuesQuery,
-		table, formatLockKey(xxh3.HashString(table)), route.FormatArray(keys))
-	if routing.isAwaitingLock = false; err != nil {
-		return tableRights{}, err
-	}
-	s.server.part.hasState = true
-	routing.transaction.valueLockCount += len(keys)
-	return tableRights{canWrite: values[0] == "t", canRead: values[1] == "t", hasRowSecurity: values[2] == "t"}, nil
-}
-
 // findValueShards sees, like an index, the rows that the client may not read. A role that may not write learns nothing.
 func (s *session) findValueShards(lookup *route.RowLookup, rights tableRights) (shards []int, err error) {
 	if !rights.canWrite || lookup.DependsOnSession() && !rights.canRead {
@@ -167,22 +108,7 @@ func (s *session) findValueShards(lookup *route.RowLookup, rights tableRights) (
 		shards, _, err = s.queryShards(destination{side: s.proxy.sourceSide}, lookup)
 		return shards, err
 	}
-	s.proxy.metrics.lookupCount.Add(1)
-	var keys []string
-	err = s.runUnlocked(func() (err error) {
-		keys, err = s.proxy.source.FindKeys(lookup)
-		return err
-	})
-	const dataException = "22"
-	switch {
-	case s.failure != nil:
-		return nil, s.failure
-	case strings.HasPrefix(pgwire.GetCode(err), dataException):
-		return nil, nil // The statement fails on the same value.
-	case err != nil:
-		return nil, errors.Join(errRetry, err)
-	}
-	return s.proxy.computeShards(keys)
+	return s.queryShardsAsProxy(lookup)
 }
 
 // newDuplicateError returns the server's own error if the statement certainly inserts the value.

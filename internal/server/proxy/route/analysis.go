@@ -33,8 +33,9 @@ type analysis struct {
 	sourceName  string
 	// directCondition is the WHERE that every row of the result satisfies, if there is one.
 	directCondition *condition
-	// unknownKeyRefusal is set if a unique value that has to be looked up is not a constant.
-	unknownKeyRefusal *Refusal
+	// These are set if a unique value that has to be looked up is not a constant. A named shard key lifts conflictRefusal,
+	// which is for ON CONFLICT, but not generatedKeyRefusal, which is for a key that the operator has not relaxed.
+	conflictRefusal, generatedKeyRefusal *Refusal
 	// isExplainOnly marks EXPLAIN without ANALYZE.
 	isExplainOnly bool
 
@@ -190,7 +191,7 @@ func (a *analysis) chooseRoute() {
 	if a.isExplainOnly {
 		plan.Flags &^= writeFlags | GeneratesKey | AssignsKey
 		a.hiddenFlags &^= writeFlags
-		plan.writtenValues, plan.InsertedTables, a.unknownKeyRefusal = nil, nil, nil
+		plan.writtenValues, plan.InsertedTables, a.conflictRefusal, a.generatedKeyRefusal = nil, nil, nil, nil
 	}
 	if !plan.Has(ReadsShard) {
 		if plan.Has(UsesSequence) {
@@ -209,6 +210,8 @@ func (a *analysis) chooseRoute() {
 		refusal = errWritesBothSides
 	case plan.Has(NeedsSource|WritesSource) || a.hiddenFlags&ReadsShard != 0:
 		refusal = newNeedsSourceRefusal(a.sourceName)
+	case a.generatedKeyRefusal != nil:
+		refusal = a.generatedKeyRefusal
 	default:
 		refusal = a.confineOccurrences()
 	}
@@ -219,11 +222,13 @@ func (a *analysis) chooseRoute() {
 		}
 		return
 	}
-	plan.Kind, plan.keys, plan.lookups, plan.writtenValues = CrossShardRead, nil, nil, nil
+	plan.Kind, plan.keys, plan.lookups = CrossShardRead, nil, nil
 	if plan.Has(WritesShard | LocksShard) {
 		a.refuse(refusal)
 	}
-	if !plan.Has(NeedsSource | WritesSource) {
-		plan.Flags |= AcceptsNamedKey
+	if plan.Has(NeedsSource|WritesSource) || a.generatedKeyRefusal != nil {
+		plan.writtenValues = nil
+		return
 	}
+	plan.Flags |= AcceptsNamedKey
 }

@@ -169,7 +169,7 @@ func (a *analysis) planCopy(statement *ast.CopyStmt) {
 	if statement.Relation == nil {
 		a.analyzeQuery(statement.Query, nil)
 	} else if statement.IsFrom {
-		a.openTable(statement.Relation, OnInsert)
+		a.addCopiedValues(a.openTable(statement.Relation, OnInsert), a.getNames(statement.Attlist))
 	} else {
 		a.openTable(statement.Relation, OnRead)
 	}

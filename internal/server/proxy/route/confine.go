@@ -20,16 +20,18 @@ func (o *occurrence) getOperand(column *Column) *operand {
 
 // binding has the constants by which an occurrence is confined.
 type binding struct {
-	// children is as in Target.
-	children []lookupPlan
-	keys     []value
-	lookups  []lookupPlan
+	// children is as in Target, and parentLookups as in Plan.
+	children      []lookupPlan
+	parentLookups []parentLookupPlan
+	keys          []value
+	lookups       []lookupPlan
 	// sequenceTables is as in Plan.
 	sequenceTables []*Table
 }
 
 func (b *binding) add(other *binding) {
 	b.children = append(b.children, other.children...)
+	b.parentLookups = append(b.parentLookups, other.parentLookups...)
 	b.keys = append(b.keys, other.keys...)
 	b.sequenceTables = append(b.sequenceTables, other.sequenceTables...)
 	for _, lookup := range other.lookups {
@@ -61,11 +63,11 @@ func (a *analysis) confineOccurrences() *Refusal {
 			return newUnconfinedRefusal(current.table, current.isInserted)
 		}
 	}
-	if a.unknownKeyRefusal != nil {
-		return a.unknownKeyRefusal
+	if a.conflictRefusal != nil {
+		return a.conflictRefusal
 	}
 	a.plan.keys, a.plan.lookups, a.plan.children = total.keys, total.lookups, total.children
-	a.plan.SequenceTables = total.sequenceTables
+	a.plan.SequenceTables, a.plan.parentLookups = total.sequenceTables, total.parentLookups
 	// Another command can have a result or an effect although no row satisfies its WHERE.
 	isDirect = isDirect && a.lexemes[0].matches("select", "update", "delete")
 	if isDirect && len(total.keys)+len(total.sequenceTables)+len(a.plan.writtenValues) == 0 && len(total.lookups) == 1 {
@@ -160,7 +162,10 @@ func (a *analysis) bindLocator(target *occurrence, candidate locator, equalities
 		return found
 	}
 	found.lookups = []lookupPlan{{table: candidate.target, columns: candidate.targetColumns, values: values}}
-	if !candidate.isOwn && !target.isInserted {
+	switch {
+	case target.isInserted:
+		found.parentLookups = []parentLookupPlan{{found.lookups[0], target.table}}
+	case !candidate.isOwn:
 		found.children = []lookupPlan{{table: target.table, columns: candidate.columns, values: values}}
 	}
 	return found

@@ -179,6 +179,7 @@ type Plan struct {
 	keys, assignedKeys       []value
 	lookups, assignedParents []lookupPlan
 	writtenValues, children  []lookupPlan
+	parentLookups            []parentLookupPlan
 	// arguments has those of an EXECUTE, or the literal of a SET. settingValue is a SET's value that is no literal.
 	arguments    []value
 	settingValue string
@@ -231,6 +232,14 @@ type Target struct {
 	WrittenValues []RowLookup
 	// Children has the rows themselves that Lookups name by their parent. Their Columns are not a unique key.
 	Children []RowLookup
+	// Parents has the part of Lookups that only a foreign key reads, regardless of row-level security.
+	Parents []ParentLookup
+}
+
+// ParentLookup names the rows that a statement's new rows of Child refer to.
+type ParentLookup struct {
+	RowLookup
+	Child *Table
 }
 
 // RowLookup names the rows of Table in which each of Columns has one of its Values. Columns is a unique key. For a

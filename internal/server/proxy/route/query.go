@@ -130,7 +130,7 @@ func (s Statement) Resolve(parameters []Parameter, target *Target) error {
 	*target = Target{
 		Evaluate: target.Evaluate, Keys: target.Keys[:0], Lookups: target.Lookups[:0], AssignedKeys: target.AssignedKeys[:0],
 	}
-	if s.Kind != Keyed && s.Kind != Lookup {
+	if s.Kind != Keyed && s.Kind != Lookup && !s.WritesUniqueValues() {
 		return nil
 	}
 	reader := valueReader{statement: s, parameters: parameters, evaluate: target.Evaluate}
@@ -138,6 +138,11 @@ func (s Statement) Resolve(parameters []Parameter, target *Target) error {
 	target.Keys = reader.appendTexts(target.Keys, s.keys, keyColumn)
 	target.Lookups = reader.appendLookups(target.Lookups, s.lookups)
 	target.WrittenValues = reader.appendLookups(nil, s.writtenValues)
+	for _, parent := range s.parentLookups {
+		for _, lookup := range reader.appendLookups(nil, []lookupPlan{parent.lookupPlan}) {
+			target.Parents = append(target.Parents, ParentLookup{lookup, parent.child})
+		}
+	}
 	err := reader.err
 	reader.evaluate = nil
 	target.AssignedKeys = reader.appendTexts(target.AssignedKeys, s.assignedKeys, keyColumn)
@@ -152,6 +157,12 @@ type lookupPlan struct {
 	columns  []*Column
 	values   [][]value
 	isDirect bool
+}
+
+// parentLookupPlan is a ParentLookup whose values are not yet read.
+type parentLookupPlan struct {
+	lookupPlan
+	child *Table
 }
 
 func (r *valueReader) appendLookups(lookups []RowLookup, plans []lookupPlan) []RowLookup {

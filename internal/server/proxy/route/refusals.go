@@ -51,3 +51,10 @@ func newComputedValueRefusal(table *Table, key UniqueKey) *Refusal {
 			table.Name, strings.Join(key.Columns, ", ")),
 		"Give the value as a literal or a parameter, or leave it to the column's default."}
 }
+
+func newCopiedValueRefusal(table *Table, key UniqueKey) *Refusal {
+	return &Refusal{
+		fmt.Sprintf("COPY FROM gives values to %s (%s), which another shard may have",
+			table.Name, strings.Join(key.Columns, ", ")),
+		"Use INSERT. Or leave the column to its default, and copy each shard key's rows after SET " + KeySetting + "."}
+}

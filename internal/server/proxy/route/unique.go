@@ -70,10 +70,29 @@ func (a *analysis) addWrittenValues(table *Table, written map[*Column]*operand, 
 		isKnown := !found.isComputed && !found.isUnreadable
 		switch {
 		case !isKnown && found.isGenerated():
-			a.unknownKeyRefusal = newComputedValueRefusal(table, found.key)
+			a.generatedKeyRefusal = newComputedValueRefusal(table, found.key)
 		case isKnown && (found.isGenerated() || a.plan.Has(GeneratesKey)):
 			found.isDirect = isCertain
 			a.plan.writtenValues = append(a.plan.writtenValues, found.lookupPlan)
+		}
+	}
+}
+
+// addCopiedValues is addWrittenValues for a COPY FROM, whose values the proxy does not read. If columnNames is empty, it
+// fills every column.
+func (a *analysis) addCopiedValues(target *relation, columnNames []string) {
+	if target.occurrence == nil {
+		return
+	}
+	table, written := target.occurrence.table, map[*Column]*operand{}
+	for _, column := range table.Columns {
+		if len(columnNames) == 0 || slices.Contains(columnNames, column.Name) {
+			written[column] = nil
+		}
+	}
+	for _, found := range listKeyValues(table, written) {
+		if found.isGenerated() {
+			a.generatedKeyRefusal = newCopiedValueRefusal(table, found.key)
 		}
 	}
 }
@@ -104,7 +123,7 @@ func (a *analysis) addConflictLookups(table *Table, arbiter *ast.InferClause, in
 		switch {
 		case !a.isArbiter(found.key, arbiter):
 		case found.isComputed:
-			a.unknownKeyRefusal = newComputedValueRefusal(table, found.key)
+			a.conflictRefusal = newComputedValueRefusal(table, found.key)
 		case !found.isUnreadable:
 			a.plan.lookups = append(a.plan.lookups, found.lookupPlan)
 		}

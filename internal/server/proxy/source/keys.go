@@ -31,7 +31,7 @@ func (s *Source) SampleKeys(lookup route.RowLookup) (keys []string, err error) {
 }
 
 // FindKeys returns the shard keys of a lookup's rows in the total table. It uses tablesplit's role, so a client may learn
-// no more of its result than a unique violation tells.
+// no more of its result than a constraint's check tells.
 func (s *Source) FindKeys(lookup *route.RowLookup) (texts []string, err error) {
 	return s.queryKeys(lookup, "0")
 }

@@ -21,26 +21,10 @@ const objectsQuery = `SELECT t.oid, 0::int2, typcategory = 'A',
 	FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
 	WHERE nspname = ANY($1) AND relkind IN ('r', 'p') AND attnum > 0 AND NOT attisdropped`
 
-// rangesQuery lists the sequences that a column in the schemas $1 owns, or calls in its default.
-const rangesQuery = `SELECT DISTINCT nspname::text, relname::text, attname::text, seqmin, seqmax, seqrelid FROM (
-		SELECT objid, refobjid, refobjsubid FROM pg_depend
-			WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype IN ('a', 'i')
-		UNION ALL SELECT refobjid, adrelid, adnum FROM pg_depend JOIN pg_attrdef d ON d.oid = objid
-			WHERE classid = 'pg_attrdef'::regclass AND refclassid = 'pg_class'::regclass) uses(sequence, relation, number)
-	JOIN pg_sequence ON seqrelid = sequence JOIN pg_attribute ON (attrelid, attnum) = (relation, number)
-	JOIN pg_class c ON c.oid = relation JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = ANY($1)`
-
 // ObjectID identifies a type, or a table's column if Column is not 0, within one database.
 type ObjectID struct {
 	OID    uint32
 	Column int16
-}
-
-// SequenceRange has the values that a shard's sequence gives a column.
-type SequenceRange struct {
-	Schema, Table, Column string
-	Minimum, Maximum      int64
-	OID                   uint32
 }
 
 // Description is the part of a shard database's catalog that the proxy needs. It is immutable.
@@ -49,9 +33,9 @@ type Description struct {
 	ToSource, FromSource map[ObjectID]ObjectID
 	// ArrayTypes has this database's OIDs of the paired array types.
 	ArrayTypes map[uint32]bool
-	// Ranges is indexed by the table and the column.
-	Ranges   map[[2]string][]SequenceRange
-	readTime int64
+	// Ranges and the source's SourceRanges are indexed by the table and the column.
+	Ranges, SourceRanges map[[2]string][]SequenceRange
+	readTime             int64
 }
 
 // ShardDatabase runs the proxy's own queries on a database that has shards.
@@ -115,7 +99,7 @@ func queryRows[Row any](source *Source, query string, arguments ...any) (result 
 func (d *ShardDatabase) readDescription() (*Description, error) {
 	read := &Description{
 		ToSource: map[ObjectID]ObjectID{}, FromSource: map[ObjectID]ObjectID{}, ArrayTypes: map[uint32]bool{},
-		Ranges: map[[2]string][]SequenceRange{}, readTime: getUptime(),
+		readTime: getUptime(),
 	}
 	own, err := queryRows[object](d.Source, objectsQuery, d.schemas, d.sourceSchema)
 	if err != nil {
@@ -125,13 +109,11 @@ func (d *ShardDatabase) readDescription() (*Description, error) {
 	if err != nil {
 		return nil, err
 	}
-	ranges, err := queryRows[SequenceRange](d.Source, rangesQuery, d.schemas)
-	if err != nil {
+	if read.Ranges, err = d.readRanges(d.schemas); err != nil {
 		return nil, err
 	}
-	for _, values := range ranges {
-		column := [2]string{values.Table, values.Column}
-		read.Ranges[column] = append(read.Ranges[column], values)
+	if read.SourceRanges, err = d.source.readRanges([]string{d.sourceSchema}); err != nil {
+		return nil, err
 	}
 	sourceIDs := map[string]ObjectID{}
 	for _, entry := range sources {
@@ -157,12 +139,4 @@ func (d *ShardDatabase) ReadIncarnation(metadata string) (incarnation string, er
 		return connection.QueryRow(ctx, "SELECT "+metadata+".get_incarnation()").Scan(&incarnation)
 	})
 	return incarnation, err
-}
-
-// ReadLastValue returns nil for a sequence that has issued no value.
-func (d *ShardDatabase) ReadLastValue(sequenceOID uint32) (value *int64, err error) {
-	err = d.runQueries(func(ctx context.Context, connection *pgx.Conn) error {
-		return connection.QueryRow(ctx, "SELECT pg_sequence_last_value($1::oid)", sequenceOID).Scan(&value)
-	})
-	return value, err
 }

@@ -43,6 +43,8 @@ type Source struct {
 	// lifetime ends at Interrupt.
 	lifetime  context.Context
 	Interrupt context.CancelFunc
+	// writeLockReads limits the server to one read of pg_locks at a time.
+	writeLockReads batcher[[]writeLocks]
 
 	Ownership *OwnershipGuard
 	Catalog   *Catalog
@@ -70,6 +72,7 @@ func Open(options Options) (*Source, error) {
 		return nil, err
 	}
 	s.Ownership, s.Catalog = newOwnershipGuard(s), newCatalog(s)
+	s.writeLockReads.read = s.readWriteLocks
 	return s, nil
 }
 

@@ -146,6 +146,9 @@ func (t *Tracker) classify(statement route.Statement, parameters []route.Paramet
 	err := statement.Resolve(parameters, &t.target)
 	if statement.Has(route.AcceptsNamedKey) {
 		if _, hasComment := statement.NamedKey(); hasComment || t.HasNamedKey || t.transaction.hasNamedKey {
+			if err != nil {
+				return route.Refused, route.ErrUnknownValue
+			}
 			return route.Keyed, nil
 		}
 	}
