@@ -16,7 +16,7 @@ source during a partial cutover, `UPDATE`, `MERGE` and computed values.
 | Look on every shard | Still misses uncommitted rows |
 | Insert the value into a table of locks on the source, and roll that back | No limit on the count, but it gives the source part a transaction id, by which the router recognizes a hidden write |
 | A fixed set of lock buckets | Bounded, but two bulk inserts would deadlock on unrelated values |
-| An advisory lock per value on the source, then R26's wait, then a lookup by tablesplit's role | Chosen. Above 500 values a transaction locks the table's values as a whole. Two that pass that count together can get `40P01` |
+| An advisory lock per value on the source, then R26's wait, then a lookup by tablesplit's role | Chosen. Above 500 values a transaction [locks the table's values as a whole](bugs/bulk-writers-deadlock.md) |
 
 The lookup tells the client no more than a unique violation does, and runs only for a role that may write the table.
 
@@ -29,9 +29,25 @@ of other shards' ranges would refuse every application with random or time-based
 `bigint`. Advancing that sequence would exhaust its range for the same applications. So only the next 2^32 values of a
 sequence that is in use are refused.
 
-Not fixed: a value that another shard has generated for a row that is still uncommitted. Generated values take no lock. Refusing
-every issued value would forbid deleting a row and inserting it under another shard key. Waiting for that server's open
-transactions would wait for the client's own, and for any report.
+[Explicit ids](bugs/explicit-id-repeats.md) continues with uncommitted generated values, named shard keys, and what remains.
+
+## Hidden parents
+
+A foreign key's check ignores row-level security, but the lookup of a new child's parent ran as the client. It missed, so the
+insert went to any shard and failed with 23503.
+
+| Option | Verdict |
+|---|---|
+| Try the insert on each shard | A deferred key fails only at the commit, and each try runs the triggers |
+| Every lookup by tablesplit's role | `TS005` in a bound transaction would show any client that a hidden row exists |
+| After a miss, by tablesplit's role, if the client may insert the child and a policy applies to the parent | Chosen. It tells no more than the key's own check, and a hit costs nothing |
+
+## Functions that the shards lack
+
+A keyed write that calls a user's `IMMUTABLE` function is refused, and `queries` names it. The cause is not the volatility:
+a shard gets only the functions that the group's definition uses. Evaluating the call on the source works only for constant
+arguments, and would change the client's text. Copying every function would make each one's DDL a migration of the group. So
+the refusal stays, and the manual now lists it.
 
 ## Reference tables
 

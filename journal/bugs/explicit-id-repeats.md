@@ -1,0 +1,39 @@
+# An explicit id repeats on another shard
+
+A key that a sequence fills is not relaxed, so the proxy [enforces it](../proxy-consistency.md#unique-values). Three ways led
+past that. A relaxed key is different: a computed value such as `'a' || 3` may repeat there. In every case the total table
+holds back the second row, reads across shards get `TS002`, and `rollback` is refused and names the constraint.
+
+## A value that is generated and uncommitted: fixed
+
+Generated values take no advisory lock, and no lookup sees their rows.
+
+| Option | Verdict |
+|---|---|
+| Refuse every issued value | Forbids deleting a row and inserting it under another shard key |
+| Wait for the server's open transactions | Waits for the client's own, and for any report |
+| Wait for those that have locked the sequence, as `nextval` does until the transaction ends | Clients that call `nextval` on the source and then insert would wait for each other |
+| Wait for those that have locked both the sequence and the table | Chosen. It includes the source's sequence during a partial cutover |
+
+The wait polls `pg_locks`, by one read at a time for all sessions. No deadlock detector sees it, so a cycle through it ends
+with `TS002` at `wait_timeout`.
+
+## A named shard key: fixed
+
+The planner dropped a statement's written values, and its refusal of computed ones, when the client named the key. It now keeps
+both. `COPY FROM` into such a column is refused: checking it needs a parser of three formats and a buffer for all rows.
+
+## A value that a sequence reaches later: not fixed
+
+The proxy refuses only the next 2^32 values of a shard's sequence that is in use.
+
+- **Attempt:** I refused the whole unissued part of its range. The test's duplicate was then refused. But so was
+  `INSERT INTO shipments (id, account_id) VALUES (1900000000000000000, ...)`, a time-based id, which one server accepts. The
+  ranges cover nearly all of `bigint`, so that breaks nearly every such insert, to prevent a collision that needs billions of rows.
+- It would also leave a sequence that has issued nothing yet, and the source's. Refusing the source's next values would refuse
+  every small id of a fixture, and its index does get the row, so only an insert before that is missed.
+- A fix needs the issuing shard to know the other shards' explicit values, which is a write on two sides.
+- The proxy also cannot see a value that a trigger or a function writes, or tell which shard has generated an uncommitted UUID.
+- A lookup by a duplicate id finds one row. Asking the source for held rows first, as for a relaxed key, would fail every
+  statement by id while any row of the table is held.
+- **Test:** `go test ./test/proxy -run DifferentSides/known`.
