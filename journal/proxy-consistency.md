@@ -25,8 +25,8 @@ A computed value cannot be locked. For a generated key it is refused. For a rela
 server first: doing that in Go would be wrong under a Turkish locale.
 
 A value such as `max(id) + 1` is in no row yet, but another shard's sequence issues it next. Refusing the whole unissued part
-of other shards' ranges would refuse every application with random or time-based ids, since the ranges cover nearly all of
-`bigint`. Advancing that sequence would exhaust its range for the same applications. So only the next 2^32 values of a
+of other shards' ranges would refuse some inserts of every application with random ids.
+Advancing that sequence would exhaust its range for the same applications. So only the next 2^32 values of a
 sequence that is in use are refused.
 
 [Explicit ids](bugs/explicit-id-repeats.md) continues with uncommitted generated values, named shard keys, and what remains.

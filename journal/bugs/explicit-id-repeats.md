@@ -27,10 +27,12 @@ both. `COPY FROM` into such a column is refused: checking it needs a parser of t
 
 The proxy refuses only the next 2^32 values of a shard's sequence that is in use.
 
-- **Attempt:** I refused the whole unissued part of its range. The test's duplicate was then refused. But so was
-  `INSERT INTO shipments (id, account_id) VALUES (1900000000000000000, ...)`, a time-based id, which one server accepts. The
-  ranges cover nearly all of `bigint`, so that breaks nearly every such insert, to prevent a collision that needs billions of rows.
-- It would also leave a sequence that has issued nothing yet, and the source's. Refusing the source's next values would refuse
+- **Attempt:** I refused the whole unissued part of its range. The test's duplicate was then refused. But so were 67 of 200
+  inserts with random 53-bit ids, which one server accepts, with two of four sequences in use. `queries` could not name them
+  beforehand. That is too much for a collision that needs billions of rows.
+- **Wrong guess:** I expected time-based 63-bit ids to be refused too. The shards' ranges lie between 2^52 and 2^53, so those
+  pass, and only about one random 63-bit id in 2,000 falls into a range.
+- The attempt also leaves a sequence that has issued nothing yet, and the source's. Refusing the source's next values would refuse
   every small id of a fixture, and its index does get the row, so only an insert before that is missed.
 - A fix needs the issuing shard to know the other shards' explicit values, which is a write on two sides.
 - The proxy also cannot see a value that a trigger or a function writes, or tell which shard has generated an uncommitted UUID.

@@ -10,8 +10,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/server/proxy/source"
 )
 
-// reservedValueCount is how far ahead of a sequence's last value no other shard may write. The ranges cover nearly all of
-// bigint, so reserving them whole would refuse every random or time-based id.
+// reservedValueCount is how far ahead of a sequence's last value no other shard may write. Reserving a whole range would
+// refuse the random ids that fall into it.
 const reservedValueCount = 1 << 32
 
 var errValueNotYetIssued = &route.Refusal{
