@@ -15,8 +15,9 @@ Generated values take no advisory lock, and no lookup sees their rows.
 | Wait for those that have locked the sequence, as `nextval` does until the transaction ends | Clients that call `nextval` on the source and then insert would wait for each other |
 | Wait for those that have locked both the sequence and the table | Chosen. It includes the source's sequence during a partial cutover |
 
-The wait polls `pg_locks`, by one read at a time for all sessions. No deadlock detector sees it, so a cycle through it ends
-with `TS002` at `wait_timeout`.
+The wait polls `pg_locks`, by one read at a time for all sessions. I first left it out of the deadlock detector, and took a
+cycle through it for rare. Nine clients that mixed generated, explicit and bulk ids met one within a second, and stalled until
+`wait_timeout`. The waiting session is now a node of the detector's graph, and is the one to get `40P01`.
 
 ## A named shard key: fixed
 

@@ -101,6 +101,7 @@ func TestTransactionsOnDifferentSides(t *testing.T) {
 		client.run(fmt.Sprintf(insert, issued, "{b}") + " => INSERT 0 1")
 	})
 	runCase("an explicit id waits for the transaction that has generated it", testUncommittedGeneratedID)
+	runCase("a deadlock through the wait for a generated id fails one transaction", testDeadlockOnGeneratedID)
 	runCase("an id does not repeat under a named shard key", testUniqueValuesUnderNamedKey)
 	runCase("bulk writers of different ids do not deadlock", testBulkWritersOfDifferentValues)
 	runCase("a bulk writer excludes the writer of one of its ids", testBulkWriterBesideSingleValue)
@@ -318,11 +319,16 @@ func testStartTime(client, _ sqlClient) {
 // testDeadlock takes a lock on the source and one on a row of a shard in opposite orders.
 func testDeadlock(first, second sqlClient, lock string) {
 	const update = "UPDATE shipments SET weight = 0 WHERE id = {a}"
-	const release = "ROLLBACK; SELECT pg_advisory_unlock_all()"
 	first.run("BEGIN", lock)
 	second.run("BEGIN", update)
+	requireOneDeadlock(first, second, update, lock)
+}
+
+// requireOneDeadlock runs two statements concurrently, and rolls their transactions back.
+func requireOneDeadlock(first, second sqlClient, firstStatement, secondStatement string) {
+	const release = "ROLLBACK; SELECT pg_advisory_unlock_all()"
 	results := make(chan string, 2)
-	for client, sql := range map[sqlClient]string{first: update, second: lock} {
+	for client, sql := range map[sqlClient]string{first: firstStatement, second: secondStatement} {
 		go func() {
 			result := client.query(sql)
 			client.query(release)
@@ -331,6 +337,6 @@ func testDeadlock(first, second sqlClient, lock string) {
 	}
 	codes := []string{first.receive(results), first.receive(results)}
 	if !slices.Contains(codes, "40P01") || codes[0] == codes[1] {
-		first.Fatalf("with %s the statements returned %q, expected one deadlock", lock, codes)
+		first.Fatalf("%s and %s returned %q, expected one deadlock", firstStatement, secondStatement, codes)
 	}
 }

@@ -44,6 +44,21 @@ func testUncommittedGeneratedID(first, second sqlClient) {
 	first.run("ROLLBACK")
 }
 
+func testDeadlockOnGeneratedID(first, second sqlClient) {
+	// The second transaction waits for the first one's id, or for its lock on the source.
+	for _, waitsForID := range []bool{true, false} {
+		const generate = "INSERT INTO shipments (account_id) VALUES (%s) RETURNING id"
+		secondStatement := "SELECT FROM pg_advisory_xact_lock(4)"
+		first.run("BEGIN", secondStatement)
+		second.run("BEGIN")
+		firstID, secondID := first.query(fmt.Sprintf(generate, "{a}")), second.query(fmt.Sprintf(generate, "{b}"))
+		if waitsForID {
+			secondStatement = fmt.Sprintf(insertShipmentFormat, firstID, "{b}")
+		}
+		requireOneDeadlock(first, second, fmt.Sprintf(insertShipmentFormat, secondID, "{a}"), secondStatement)
+	}
+}
+
 func testUniqueValuesUnderNamedKey(client, _ sqlClient) {
 	client.run("SET tablesplit.shard_key = {b}",
 		"INSERT INTO shipments (id, account_id) VALUES ({a} + 0, {b}) => TS005",

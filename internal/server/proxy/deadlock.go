@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 
 // A session can hold an advisory lock on the source and wait for a row on a shard, or the reverse. Each server sees
 // only one of its backends, and so no cycle. The proxy joins the servers' graphs of lock waits: a session's idle
-// backends wait for its running one.
+// backends wait for its running one. A session in awaitOpenInserts runs none, and gets a virtual backend instead.
 
 // deadlockScanInterval gives about PostgreSQL's default deadlock_timeout, since a victim takes three scans.
 const deadlockScanInterval = 400 * time.Millisecond
@@ -26,10 +27,18 @@ type Backend struct {
 	ProcessID uint32
 }
 
-// SessionWait is a session that has sent a request on one of several server connections.
+// SessionWait is a session that has sent a request on one of several server connections, or that has an insertWait.
 type SessionWait struct {
 	Running Backend
 	Idle    []Backend
+	// Blockers is set if Running is virtual, so that no server knows its wait.
+	Blockers []Backend
+}
+
+// insertWait is a session's wait for other transactions' open inserts.
+type insertWait struct {
+	blockers []Backend
+	isVictim bool
 }
 
 func (c *serverConnection) getBackend() Backend {
@@ -49,10 +58,29 @@ type waitID struct {
 
 // getWaitID returns the zero value unless the session has a SessionWait. The caller holds the mutex.
 func (s *session) getWaitID() waitID {
+	if s.routing.insertWait != nil {
+		idle := s.listIdleBackends()
+		if len(idle) == 0 {
+			return waitID{}
+		}
+		// It is unique, and greater than every real backend, so that such a wait is a cycle's victim.
+		return waitID{s, Backend{math.MaxInt32 - idle[0].Database, idle[0].ProcessID}, s.routing.transaction.id}
+	}
 	if len(s.routing.parked) == 0 || s.server == nil || s.server.requests.getLength() == 0 {
 		return waitID{}
 	}
 	return waitID{s, s.server.getBackend(), s.routing.transaction.id}
+}
+
+// listIdleBackends is for a session with a SessionWait.
+func (s *session) listIdleBackends() (idle []Backend) {
+	for _, parked := range s.routing.parked {
+		idle = append(idle, parked.getBackend())
+	}
+	if s.routing.insertWait != nil && s.server != nil {
+		idle = append(idle, s.server.getBackend())
+	}
+	return idle
 }
 
 func (p *Proxy) scanWaits() map[waitID]SessionWait {
@@ -60,9 +88,9 @@ func (p *Proxy) scanWaits() map[waitID]SessionWait {
 	for _, s := range p.listSessions() {
 		s.mutex.Lock()
 		if id := s.getWaitID(); id.session != nil {
-			found := SessionWait{Running: id.running}
-			for _, parked := range s.routing.parked {
-				found.Idle = append(found.Idle, parked.getBackend())
+			found := SessionWait{Running: id.running, Idle: s.listIdleBackends()}
+			if s.routing.insertWait != nil {
+				found.Blockers = slices.Clone(s.routing.insertWait.blockers)
 			}
 			waits[id] = found
 		}
@@ -132,6 +160,7 @@ type waitGraph struct {
 func newWaitGraph(waits []SessionWait) *waitGraph {
 	graph := &waitGraph{blockers: map[Backend][]Backend{}, running: map[Backend]Backend{}}
 	for _, found := range waits {
+		graph.blockers[found.Running] = found.Blockers
 		for _, idle := range found.Idle {
 			graph.running[idle] = found.Running
 		}
@@ -139,10 +168,10 @@ func newWaitGraph(waits []SessionWait) *waitGraph {
 	return graph
 }
 
-// usesDatabase reports whether a cycle can pass through the database.
+// usesDatabase reports whether a cycle can have a lock wait in the database. A chain of those ends at an idle backend.
 func (g *waitGraph) usesDatabase(index int) bool {
-	for _, running := range g.running {
-		if running.Database == index {
+	for idle := range g.running {
+		if idle.Database == index {
 			return true
 		}
 	}
@@ -174,7 +203,11 @@ func (g *waitGraph) isVictim(start Backend) bool {
 func (s *session) failDeadlocked(id waitID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.getWaitID() == id {
+	switch {
+	case s.getWaitID() != id:
+	case s.routing.insertWait != nil:
+		s.routing.insertWait.isVictim = true
+	default:
 		s.routing.transaction.deadlockVictim = s.server
 		s.sendCancel()
 	}

@@ -40,6 +40,8 @@ type routingState struct {
 	totalWaitTime time.Time
 	// isAwaitingLock means that a cancel request applies to the router's own query.
 	isAwaitingLock bool
+	// insertWait is nil outside awaitOpenInserts.
+	insertWait *insertWait
 	// lastShardScore is negative if lastShard has been a poor hint.
 	lastShardScore int
 	// These delay the reply to the commit until the shards have the change.

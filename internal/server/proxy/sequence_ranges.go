@@ -109,20 +109,30 @@ func (s *session) listOtherSequences(lookup *route.RowLookup, target *side) (seq
 func (s *session) awaitOpenInserts(sequence sideSequence) error {
 	var held hold
 	defer s.endHold(&held)
-	var awaitedIDs []string
+	current := &insertWait{}
+	s.routing.insertWait = current
+	defer func() { s.routing.insertWait = nil }()
+	var awaited []source.Transaction
 	for {
-		var openIDs []string
+		var open []source.Transaction
 		if err := s.runOwnQuery(func() (err error) {
-			openIDs, err = sequence.server.ListOpenInserts(sequence.SequenceRange)
+			open, err = sequence.server.ListOpenInserts(sequence.SequenceRange)
 			return err
 		}); err != nil {
 			return err
 		}
-		if awaitedIDs != nil {
-			openIDs = slices.DeleteFunc(openIDs, func(id string) bool { return !slices.Contains(awaitedIDs, id) })
+		if awaited != nil {
+			open = slices.DeleteFunc(open, func(found source.Transaction) bool { return !slices.Contains(awaited, found) })
 		}
-		if awaitedIDs = openIDs; len(awaitedIDs) == 0 {
+		if awaited = open; len(awaited) == 0 {
 			return nil
+		}
+		if current.isVictim {
+			return statementError{errDeadlock}
+		}
+		current.blockers = current.blockers[:0]
+		for _, blocker := range awaited {
+			current.blockers = append(current.blockers, Backend{sequence.side.database.index, blocker.ProcessID})
 		}
 		if s.hasOwnershipChanged() {
 			return errRetry

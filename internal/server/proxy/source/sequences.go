@@ -19,9 +19,9 @@ const rangesQuery = `SELECT DISTINCT nspname::text, relname::text, attname::text
 
 // writeLocksQuery lists the relations on which each transaction has the lock that an INSERT takes on its table, and nextval
 // on its sequence. Both last until the transaction ends.
-const writeLocksQuery = `SELECT virtualtransaction, array_agg(relation) FROM pg_locks
+const writeLocksQuery = `SELECT virtualtransaction, coalesce(pid, 0), array_agg(relation) FROM pg_locks
 	WHERE locktype = 'relation' AND mode = 'RowExclusiveLock' AND granted
-		AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) GROUP BY 1`
+		AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) GROUP BY 1, 2`
 
 // SequenceRange has the values that a side's sequence gives a column.
 type SequenceRange struct {
@@ -30,9 +30,15 @@ type SequenceRange struct {
 	OID, TableOID         uint32
 }
 
+// Transaction identifies an open transaction of a server.
+type Transaction struct {
+	VirtualID string
+	ProcessID uint32
+}
+
 type writeLocks struct {
-	TransactionID string
-	RelationOIDs  []uint32
+	Transaction
+	RelationOIDs []uint32
 }
 
 func (s *Source) readRanges(schemas []string) (map[[2]string][]SequenceRange, error) {
@@ -57,13 +63,13 @@ func (s *Source) readWriteLocks() ([]writeLocks, error) {
 	return queryRows[writeLocks](s, writeLocksQuery)
 }
 
-// ListOpenInserts returns the virtual IDs of the open transactions that may have inserted a value of sequence.
-func (s *Source) ListOpenInserts(sequence SequenceRange) (transactionIDs []string, err error) {
+// ListOpenInserts returns the open transactions that may have inserted a value of sequence.
+func (s *Source) ListOpenInserts(sequence SequenceRange) (inserts []Transaction, err error) {
 	transactions, err := s.writeLockReads.awaitRead()
 	for _, locks := range transactions {
 		if slices.Contains(locks.RelationOIDs, sequence.OID) && slices.Contains(locks.RelationOIDs, sequence.TableOID) {
-			transactionIDs = append(transactionIDs, locks.TransactionID)
+			inserts = append(inserts, locks.Transaction)
 		}
 	}
-	return transactionIDs, err
+	return inserts, err
 }
