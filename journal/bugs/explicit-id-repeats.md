@@ -17,7 +17,11 @@ Generated values take no advisory lock, and no lookup sees their rows.
 
 The wait polls `pg_locks`, by one read at a time for all sessions. I first left it out of the deadlock detector, and took a
 cycle through it for rare. Nine clients that mixed generated, explicit and bulk ids met one within a second, and stalled until
-`wait_timeout`. The waiting session is now a node of the detector's graph, and is the one to get `40P01`.
+`wait_timeout`. The waiting session is now a node of the detector's graph, and is the one to get `40P01`. The cycle
+can be one that a single server lacks, since the proxy cannot tell which open insert has which value.
+
+A model that tested this found that during a canary an upsert of an existing row waited 7.9 s for an unrelated insert, because
+every id from before the split is the source's. A value that the total table has is committed, and now needs no wait.
 
 ## A named shard key: fixed
 

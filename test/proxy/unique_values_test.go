@@ -41,6 +41,10 @@ func testUncommittedGeneratedID(first, second sqlClient) {
 	first.run("ROLLBACK", "BEGIN", "UPDATE shipments SET weight = 0 WHERE id = {a}",
 		"INSERT INTO events (shipment_id, account_id) VALUES ({a}, {a})")
 	second.run("BEGIN", insert+" => INSERT 0 1", "ROLLBACK")
+	// Nor is it for an id that a committed row has.
+	first.run("ROLLBACK", "BEGIN", "INSERT INTO shipments (account_id) VALUES ({source})")
+	second.run(fmt.Sprintf(insertShipmentFormat, "{a}", "{a}")+" ON CONFLICT (id) DO UPDATE SET weight = 0 => INSERT 0 1",
+		fmt.Sprintf(insertShipmentFormat, "{a}", "{b}")+" => 23505")
 	first.run("ROLLBACK")
 }
 

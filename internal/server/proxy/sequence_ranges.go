@@ -65,7 +65,7 @@ func (s *session) checkSequenceRanges(lookup *route.RowLookup, target *side) err
 			hasValueIn(*last+1, *last+min(reservedValueCount, sequence.Maximum-*last)):
 			err = errValueNotYetIssued
 		case hasValueIn(sequence.Minimum, *last):
-			err = s.awaitOpenInserts(sequence)
+			err = s.awaitIssuedValues(lookup, values, sequence, *last)
 		}
 		if err != nil {
 			return err
@@ -103,6 +103,25 @@ func (s *session) listOtherSequences(lookup *route.RowLookup, target *side) (seq
 		}
 	}
 	return sequences, nil
+}
+
+// awaitIssuedValues returns when none of values that sequence has issued, up to last, can be in an uncommitted row. One
+// that the total table has is committed, so an upsert of existing rows waits for no transaction.
+func (s *session) awaitIssuedValues(lookup *route.RowLookup, values []int64, sequence sideSequence, last int64) error {
+	issued := route.RowLookup{Table: lookup.Table, Columns: lookup.Columns, Values: make([][]string, 1)}
+	for _, value := range values {
+		if value >= sequence.Minimum && value <= last {
+			issued.Values[0] = append(issued.Values[0], strconv.FormatInt(value, 10))
+		}
+	}
+	var keys []string
+	if err := s.runOwnQuery(func() (err error) {
+		keys, err = s.proxy.source.FindKeys(&issued)
+		return err
+	}); err != nil || len(keys) == countRows(&issued) {
+		return err
+	}
+	return s.awaitOpenInserts(sequence)
 }
 
 // awaitOpenInserts returns when the transactions that have inserted a value of sequence before the call have ended.
