@@ -6,6 +6,7 @@
 #
 # OUTPUT_DIRECTORY gets NODE.log for each node, and usage.txt with lines of "UNIX_TIME COUNTER VALUE". The counters are cumulative:
 # cpu/NODE, cpu/COMMAND, and host/{busy,iowait,steal} in ticks of 10 ms, and net/INTERFACE/{in,out} and disk/DEVICE/{read,write} in bytes.
+# pressure/{cpu,io}/{some,full} is the kernel's stall time in microseconds, if it has /proc/pressure.
 # peak_rss/NODE is the most memory that a node has had resident, and filesystem/used the space in use on / now, in bytes.
 set -euo pipefail
 if [ $# -ne 4 ]; then
@@ -15,6 +16,7 @@ fi
 executable=$1 config=$2 host=$3 output_directory=$4
 mkdir -p "$output_directory"
 
+pressure_files=$(ls /proc/pressure/{cpu,io} 2>/dev/null || true)
 names_by_pid=""
 trap 'kill $(jobs -p) 2>/dev/null; wait' EXIT
 for role in source controller shard search splitter gateway proxy; do
@@ -43,5 +45,6 @@ while sleep 1; do
 		FILENAME == "/proc/stat" && $1 == "cpu" { emit("host/busy", $2 + $3 + $4 + $7 + $8); emit("host/iowait", $6); emit("host/steal", $9) }
 		FILENAME == "/proc/net/dev" && sub(/:/, " ") { emit("net/" $1 "/in", $2); emit("net/" $1 "/out", $10) }
 		FILENAME == "/proc/diskstats" { emit("disk/" $3 "/read", $6 * 512); emit("disk/" $3 "/write", $10 * 512) }
-	' /proc/stat /proc/net/dev /proc/diskstats
+		FILENAME ~ /pressure/ && sub(/total=/, "") { emit(substr(FILENAME, 7) "/" $1, $5) }
+	' /proc/stat /proc/net/dev /proc/diskstats $pressure_files
 done >>"$output_directory/usage.txt"
