@@ -107,6 +107,7 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [scaling.md](scaling.md) | Separate machines: one history from several clients, and the bottlenecks |
 | [first-release-scaling.md](first-release-scaling.md) | Runs of the first release on separate machines |
 | [full-size.md](full-size.md) | A split of 1.2 billion rows |
+| [where-time-goes.md](where-time-goes.md) | That split's phases beside the hardware's limit |
 | [copy-backpressure.md](copy-backpressure.md) | Backpressure on the copy |
 
 ## Checks and reviews

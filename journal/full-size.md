@@ -136,3 +136,27 @@ Left open:
 - An overloaded leader's goodput falls to a fraction of its capacity, and stays there for minutes. It was not profiled in that state.
 - While verification times out the copy is not held back. It ended up 330 million rows ahead.
 - Search p99, and whether a second request to another replica would hide a host's steal time.
+
+## A cycle that ends
+The question: how long does the whole cycle take with 1.2 billion rows, at which write rate can it end, and what do the hosts do or wait for in each phase?
+One machine has neither the disk nor separate hosts. [where-time-goes.md](where-time-goes.md) has the measurements.
+
+The run had 14ffe96e, 54 workers, `replace_after: 1m`, and `memory: 20GiB` on the source from the start. Nothing was changed while it ran.
+The VMs were the fastest 61 of 72 in 20 s of full load. `check` asked for 28.0 GiB on a worker with 23.9 free, and was overruled; the fullest worker used 18.3 GB.
+
+| Seconds from the start | Event |
+|---|---|
+| 216 | A worker was destroyed at 27% of the copy. No write took over 139 ms in the next 20 s |
+| 898, 925 | Copied, and ready with no difference. No row was copied again |
+| 945, 976 | Cutover in 0.28 s, rollback in 0.35 s |
+| 1,969 | The second verify passed after 993 s, and the second cutover took 0.38 s |
+| 2,583 | `bench` had checked 111 million operations and 10.9 billion stored rows in 536 s, with 21 GiB: no anomaly |
+
+All 80 million writes were served, none with an unknown outcome, and the source kept its leader. Lag was at most 4.2 s. The largest worker node had 1,646 MiB, and the largest source node 13.6 GiB.
+**The run is not valid.** Write p99 was 120 ms until ready and 297 ms in the second verify, and read p99 100 and 259 ms, against a bound of 50 ms that both already missed before the split. One burst of writes took up to 2.7 s.
+
+It was ready 3.4 times as fast as the run before. It differs in the memory and the filters from the start, in 32 verify tasks instead of 16, and in a leader with 3% of steal time. These were not measured apart.
+
+- **Wrong guess: that the cycle could not end at 40,000 writes/s.** The last run's 500,000 rows/s projected 90 minutes, and a lower write rate was planned. That rate was measured after 20 minutes of writes, and this run too fell to 400,000 at times after 25. A slow start probably makes the rest slower.
+- **Wrong guess: that a short full load finds the quiet VMs.** One follower had 0.08 cores of steal time in that test and 4.6 in the baseline, 75 s later. The coordinating client had 0.03, and 1.8 on average until ready.
+- `check` overestimates the disk by over half: 30.1 GB against 18.3.
