@@ -142,7 +142,7 @@ The question: how long does the whole cycle take with 1.2 billion rows, at which
 One machine has neither the disk nor separate hosts. [where-time-goes.md](where-time-goes.md) has the measurements.
 
 The run had 14ffe96e, 54 workers, `replace_after: 1m`, and `memory: 20GiB` on the source from the start. Nothing was changed while it ran.
-The VMs were the fastest 61 of 72 in 20 s of full load. `check` asked for 28.0 GiB on a worker with 23.9 free, and was overruled; the fullest worker used 18.3 GB.
+The VMs were 61 of 72, chosen by their speed and steal time in 20 s of full load. `check` asked for 28.0 GiB on a worker with 23.9 free, and was overruled; the fullest worker used 18.3 GB.
 
 | Seconds from the start | Event |
 |---|---|
