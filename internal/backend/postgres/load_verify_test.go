@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/backend/postgres"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/split/verify"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
@@ -109,4 +110,42 @@ func TestSmallShardIsIndexedBesideAnOlderSnapshot(t *testing.T) {
 		s.assertQuery(shard, "SELECT count(*) FROM pg_index WHERE indisvalid AND indrelid = 'parcels'::regclass", "3")
 	}
 	s.assertConverged()
+}
+
+// Two tasks commit their ranges at the same time. When the first shard is complete, the others still lack both.
+func TestShardIsIndexedBeforeItsLastChunkAfterConcurrentTasks(t *testing.T) {
+	t.Parallel()
+	const shardCount = 3
+	server := requireServer(t, getSharedServer)
+	s := newSource(t, server, `CREATE TABLE parcels (id int PRIMARY KEY, account int NOT NULL);
+		CREATE INDEX by_account ON parcels (account)`)
+	definition, err := postgres.DeriveDefinition(s.ctx, s.sourceURL, "", "parcels", "account")
+	requireNoError(t, err)
+	s.schema, err = schema.New(definition)
+	requireNoError(t, err)
+	options := postgres.Options{URL: s.sourceURL, Schema: s.schema, ShardCount: shardCount}
+	source := openSource(t, options)
+	var shards []*postgres.Shard
+	for number := range shardCount {
+		options.URL = server.createDatabase(t)
+		shards = append(shards, openShard(t, number, options, source))
+		owners := []change.Ownership{{Shard: number, Epoch: change.InitialEpoch}}
+		s.waitUntil(func() error {
+			_, err := shards[number].Join(s.ctx, &change.Join{Log: change.TotalLog, Owners: owners})
+			return err
+		})
+	}
+	commitChunk := func(number int, keyRange change.KeyRange) {
+		snapshots := []change.Snapshot{{Shard: number, Low: change.Version{Epoch: change.InitialEpoch}}}
+		s.waitUntil(func() error {
+			return shards[number].NewChunkWriter().Commit(s.ctx, &change.Chunk{Range: keyRange, Snapshots: snapshots})
+		})
+	}
+	firstRange, lastRange := change.KeyRange{End: []byte{0x80}}, change.KeyRange{Start: []byte{0x80}}
+	commitChunk(0, firstRange)
+	commitChunk(0, lastRange)
+	commitChunk(1, firstRange)
+	commitChunk(2, firstRange)
+	commitChunk(1, lastRange)
+	s.waitForQuery(s.connect(options.URL), "SELECT to_regclass('by_account') IS NOT NULL", "true")
 }

@@ -26,7 +26,7 @@ type tableLoader struct {
 	siblings   *LoaderSet
 	// isIncomplete is the state as of this process's last Apply.
 	isIncomplete atomic.Bool
-	// isLoadEnding is set by the first endOtherLoads.
+	// isLoadEnding is set once endOtherLoads has started endLoad.
 	isLoadEnding             atomic.Bool
 	chunkPermit              chan struct{}
 	loadEnd, synchronization meta.BackgroundTask
@@ -84,21 +84,25 @@ func (l *tableLoader) retryAfterLoadEnd(ctx context.Context, commit func() error
 }
 
 // endOtherLoads starts endLoad on each other shard that lacks only lastRange. A task commits its chunks a few at a
-// time, and the shards would otherwise build their indexes one after another.
+// time, and the shards would otherwise build their indexes one after another. A shard that also lacks the range of a
+// concurrent task is left to a later call.
 func (l *tableLoader) endOtherLoads(lastRange change.KeyRange) {
 	if l.siblings == nil {
 		return
 	}
 	for shard := range l.siblings.loaders {
 		loader := l.siblings.loaders[shard].Load()
-		if loader == nil || loader == l || !loader.isLoadEnding.CompareAndSwap(false, true) {
+		if loader == nil || loader == l || loader.isLoadEnding.Load() {
 			continue
 		}
 		other := loader.store
 		// The shard's own last chunk repeats a call that fails.
 		other.Workers.Go(func() {
 			state, err := other.States.ReadState(other.Lifetime, other.Shards)
-			if err == nil && !state.IsComplete() && state.Shards[0].Copied.Add(lastRange).Covers(change.KeyRange{}) {
+			if err != nil || state.IsComplete() || !state.Shards[0].Copied.Add(lastRange).Covers(change.KeyRange{}) {
+				return
+			}
+			if loader.isLoadEnding.CompareAndSwap(false, true) {
 				_ = loader.loadEnd.Run(other.Lifetime, func() error { return loader.endLoad(other.Lifetime) })
 			}
 		})
