@@ -82,7 +82,7 @@ func (i *Installer) lacksSharedObject(ctx context.Context, phases ...Phase) (boo
 // mayChangeSharedObjects reports whether Apply may change anything that other schemas of the database use too.
 func (i *Installer) mayChangeSharedObjects(ctx context.Context) (bool, error) {
 	var hasReplacedRoutine bool
-	const query = "SELECT EXISTS (SELECT FROM pg_proc WHERE proname ^@ '" + replacedRoutinePrefix + "')"
+	const query = "SELECT EXISTS (SELECT FROM pg_proc WHERE " + isReplacedRoutine + ")"
 	err := i.Connection.QueryRow(ctx, query).Scan(&hasReplacedRoutine)
 	if err != nil || hasReplacedRoutine || len(i.Blueprint.RevokedGrants) > 0 {
 		return true, err

@@ -11,7 +11,11 @@ import (
 // a write side without the constraints and triggers that call it. So such a function is renamed out of the way. What
 // calls it then differs from the source, and is replaced like any other object.
 
-const replacedRoutinePrefix = "tablesplit_replaced_"
+const (
+	replacedRoutinePrefix = "tablesplit_replaced_"
+	// isReplacedRoutine can use the index on proname. Each shard of a database adds about 100 rows to pg_proc.
+	isReplacedRoutine = `proname LIKE 'tablesplit\_replaced\_%'`
+)
 
 // buildRoutineRename returns a statement that frees the name of the existing routine unless expected can replace it.
 func buildRoutineRename(expected *object) string {
@@ -23,11 +27,12 @@ func buildRoutineRename(expected *object) string {
 }
 
 // replacedRoutineRemoval drops the renamed routines that no table of the database calls any longer.
+// Without the cast, a session with enable_sort off would read all of pg_proc in the order of its primary key.
 const replacedRoutineRemoval = `DO $$
 DECLARE
   routine regprocedure;
 BEGIN
-  FOR routine IN SELECT oid FROM pg_proc WHERE proname LIKE 'tablesplit\_replaced\_%' ORDER BY oid DESC LOOP
+  FOR routine IN SELECT oid FROM pg_proc WHERE ` + isReplacedRoutine + ` ORDER BY oid::int8 DESC LOOP
     BEGIN
       EXECUTE format('DROP ROUTINE %s', routine);
     EXCEPTION WHEN dependent_objects_still_exist OR insufficient_privilege THEN
