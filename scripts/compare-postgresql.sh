@@ -125,23 +125,25 @@ wait_for_probe() {
 	get_time >>"$directory/arrivals"
 }
 
-# measure_step RATE prints the rate served and the lag at the end of the step, while the load continues.
+# measure_step RATE prints the rate served, its CPU cost, and the lag at the end of the step, while the load continues.
 measure_step() {
 	probe_number=$((${probe_number:-0} + 1))
 	: >"$directory/arrivals"
 	run_on_shards wait_for_probe &
-	local waiter_pid=$! first_count start
+	local waiter_pid=$! first_count first_times write_count cpu_use start
 	start_load "$1" $((step_seconds + 7))
 	sleep 2
-	first_count="$(count_writes)" start="$(get_time)"
+	first_times="$(read_split_cpu_seconds)" first_count="$(count_writes)" start="$(get_time)"
 	sleep "$step_seconds"
-	served_rate="$(calculate 0 "($(count_writes) - $first_count) / ($(get_time) - $start)")"
+	write_count=$(($(count_writes) - first_count))
+	served_rate="$(calculate 0 "$write_count / ($(get_time) - $start)")"
+	cpu_use="$(format_cpu_use "$first_times" "$(calculate 6 "$write_count / 1e6")" 0)"
 	start="$(run_sql "$source_url" --command "INSERT INTO shipments (shipment_id, account_id) SELECT -$probe_number, generate_series(1, 2000)" \
 		--command "SELECT extract(epoch FROM clock_timestamp())")"
 	wait "$waiter_pid"
 	lag="$(calculate 1 "$(sort -n "$directory/arrivals" | tail -1) - $start")"
 	stop_load
-	echo "$system: $1 writes/s offered, $served_rate served, lag $lag s"
+	echo "$system: $1 writes/s offered, $served_rate served, lag $lag s, CPU µs per write of $cpu_use"
 }
 
 stop_load() {

@@ -2,13 +2,14 @@
 # Measures what a split costs the application: the peak rate of single-row transactions, and their WAL, on a server of
 # the split and on a clone of it without tablesplit, alternately. docs/postgresql-performance.md has the results.
 #
-# Usage: scripts/measure-postgresql-overhead.sh [streaming] [fenced] [shard]
+# Usage: scripts/measure-postgresql-overhead.sh [idle] [streaming] [fenced] [shard]
 # Needs Linux, and tablesplit, PostgreSQL 18 and pgbouncer on PATH.
 set -euo pipefail
 # shellcheck source=scripts/postgresql-common.sh
 source "$(dirname "$0")/postgresql-common.sh"
 
-phases=" ${*:-streaming fenced shard} "
+shard_layout=schemas
+phases=" ${*:-idle streaming fenced shard} "
 run_count="${RUN_COUNT:-3}"
 slice_count="${SLICE_COUNT:-3}"
 slice_seconds="${SLICE_SECONDS:-2}"
@@ -42,24 +43,30 @@ load_rows() {
 	run_sql "$source_url" --command "VACUUM ANALYZE shipments"
 }
 
-# write_load_script FILE ACCOUNT_EXPRESSION IS_ROUTED writes 20 transactions: 4 inserts, 15 updates and a delete.
+# get_metadata_schema TABLE prints the name of that table's metadata schema on the server of server_url.
+get_metadata_schema() {
+	run_sql "$server_url" --command "SELECT pubname FROM pg_publication_tables WHERE schemaname || '.' || tablename = '$1'"
+}
+
+# write_load_script FILE TABLE ACCOUNT_EXPRESSION IS_ROUTED writes 20 transactions: 4 inserts, 15 updates and a delete.
 # The accounts' shares fall off like 1/rank, and 80% of the updates change an account's newest 5% of rows.
 write_load_script() {
-	local statement step
+	local statement step metadata
+	metadata="$(get_metadata_schema "$2")"
 	for step in $(seq 20); do
 		if ((step == 20)); then
-			statement="DELETE FROM shipments WHERE shipment_id = :id AND account_id = :account;"
+			statement="DELETE FROM $2 WHERE shipment_id = :id AND account_id = :account;"
 		elif ((step % 5 == 4)); then
-			printf '%s\n' "\\set account $2" '\set id random(1000000000, 1000000000000000000)'
-			statement="INSERT INTO shipments VALUES (:id, :account, 'created', 'carrier-1', 'origin', 'destination',
+			printf '%s\n' "\\set account $3" '\set id random(1000000000, 1000000000000000000)'
+			statement="INSERT INTO $2 VALUES (:id, :account, 'created', 'carrier-1', 'origin', 'destination',
 				'RV' || :id, 'pallet of mixed freight', 1, now(), now(), '$(printf '%0608d' 0)');"
 		else
-			printf '%s\n' "\\set account $2" "\\set id :account + $account_count * random( \\" \
+			printf '%s\n' "\\set account $3" "\\set id :account + $account_count * random( \\" \
 				"CASE WHEN random(1, 5) > 1 THEN $((rows_per_account * 95 / 100)) ELSE 1 END, $rows_per_account)"
-			statement="UPDATE shipments SET status = 'in_transit', updated_at = now()
+			statement="UPDATE $2 SET status = 'in_transit', updated_at = now()
 				WHERE shipment_id = :id AND account_id = :account;"
 		fi
-		if (($3)); then
+		if (($4)); then
 			printf '%s\n' '\startpipeline' "SELECT $metadata.check_key(:account);" "$statement" '\endpipeline'
 		else
 			echo "$statement"
@@ -67,18 +74,20 @@ write_load_script() {
 	done >"$1"
 }
 
-# start_clone starts a copy of the server of server_urls, and removes tablesplit from it.
+# start_clone starts a copy of the server of server_url, and removes tablesplit from it.
 start_clone() {
+	local table metadata
 	clone_directory="$directory/clone"
 	rm -rf "$clone_directory"
 	install -d -m 700 -o "$server_user" "$clone_directory"
-	"${as_server_user[@]}" pg_basebackup --dbname "${server_urls[0]}" --pgdata "$clone_directory/data" --checkpoint fast
+	"${as_server_user[@]}" pg_basebackup --dbname "$server_url" --pgdata "$clone_directory/data" --checkpoint fast
 	"${as_server_user[@]}" postgres -D "$clone_directory/data" -p "$clone_port" 2>"$clone_directory/log" &
 	background_pids+=($!)
 	until pg_isready --quiet --host 127.0.0.1 --port "$clone_port"; do kill -0 $! && sleep 0.1; done
-	for url in "${server_urls[@]}"; do
-		run_sql "$(replace_port "$url" "$clone_port")" --command "SET client_min_messages = warning;
-			DROP PUBLICATION $metadata; DROP SCHEMA $metadata CASCADE; ALTER TABLE shipments REPLICA IDENTITY DEFAULT"
+	for table in "${tables[@]}"; do
+		metadata="$(get_metadata_schema "$table")"
+		run_sql "$(replace_port "$server_url" "$clone_port")" --command "SET client_min_messages = warning;
+			DROP PUBLICATION $metadata; DROP SCHEMA $metadata CASCADE; ALTER TABLE $table REPLICA IDENTITY DEFAULT"
 	done
 }
 
@@ -94,15 +103,15 @@ pin_server() {
 # run_load SERVER_PORT POOLER_PORT IS_ROUTED SECONDS prints the transactions per second and the WAL bytes of each.
 # The time ends when the server has decoded them all, so that a WAL sender without CPU time does not look cheap.
 run_load() {
-	local url first_lsn last_lsn load_end index pids=() database_count=${#server_urls[@]}
+	local url first_lsn last_lsn load_end index pids=() table_count=${#tables[@]}
 	local port=$2 client_count=300 protocol=extended
 	((is_prepared == 0)) || port=$1 client_count=32 protocol=prepared
-	url="$(replace_port "${server_urls[0]}" "$1")"
+	url="$(replace_port "$server_url" "$1")"
 	first_lsn="$(run_sql "$url" --command "SELECT pg_current_wal_lsn() - '0/0'")"
-	for index in "${!server_urls[@]}"; do
-		pgbench --no-vacuum --protocol "$protocol" --client $(((client_count + index) / database_count)) --time "$4" \
-			--jobs $((1 + 1 / database_count)) --file "$directory/load-$index-$3.sql" \
-			"$(replace_port "${server_urls[index]}" "$port")" >"$clone_directory/load-$index.log" &
+	for index in "${!tables[@]}"; do
+		pgbench --no-vacuum --protocol "$protocol" --client $(((client_count + index) / table_count)) --time "$4" \
+			--jobs $((1 + 1 / table_count)) --file "$directory/load-$index-$3.sql" \
+			"$(replace_port "$server_url" "$port")" >"$clone_directory/load-$index.log" &
 		pids+=($!)
 	done
 	for pid in "${pids[@]}"; do wait "$pid"; done
@@ -123,26 +132,25 @@ read_cpu_times() {
 
 compute_means() { awk '{ rate += $1; bytes += $2 } END { printf "%.0f %.0f\n", rate / NR, bytes / NR }' "$1"; }
 
-# measure_server NAME compares the server of server_urls with its clone. account_expressions has one entry per URL.
+# measure_server NAME compares the server of server_url with its clone. account_expressions has one entry per table.
 measure_server() {
 	local port first_times plain_rate plain_bytes rate bytes load_end index
-	port="$(get_port "${server_urls[0]}")"
-	for index in "${!server_urls[@]}"; do
-		write_load_script "$directory/load-$index-0.sql" "${account_expressions[index]}" 0
-		write_load_script "$directory/load-$index-1.sql" "${account_expressions[index]}" 1
-		[ -z "${SETUP_SQL:-}" ] || run_sql "${server_urls[index]}" --set "metadata=$metadata" <<<"$SETUP_SQL"
+	port="$(get_port "$server_url")"
+	for index in "${!tables[@]}"; do
+		write_load_script "$directory/load-$index-0.sql" "${tables[index]}" "${account_expressions[index]}" 0
+		write_load_script "$directory/load-$index-1.sql" "${tables[index]}" "${account_expressions[index]}" 1
 	done
 	# Full-page images would hide a difference in the WAL, and a checkpoint or a vacuum would hit only one of a pair.
-	printf 'ALTER SYSTEM SET %s;\n' 'full_page_writes = off' 'autovacuum = off' | run_sql "${server_urls[0]}"
-	run_sql "${server_urls[0]}" --command "SELECT pg_reload_conf()" >/dev/null
+	printf 'ALTER SYSTEM SET %s;\n' 'full_page_writes = off' 'autovacuum = off' | run_sql "$server_url"
+	run_sql "$server_url" --command "SELECT pg_reload_conf()" >/dev/null
 	start_clone
-	start_pooler $((clone_port + 1)) "$clone_port" $((32 / ${#server_urls[@]}))
-	start_pooler $((clone_port + 2)) "$port" $((32 / ${#server_urls[@]}))
-	pin_server "${server_urls[0]}" "0-$((server_cores - 1))"
-	pin_server "$(replace_port "${server_urls[0]}" "$clone_port")" "0-$((server_cores - 1))"
+	start_pooler $((clone_port + 1)) "$clone_port" 32
+	start_pooler $((clone_port + 2)) "$port" 32
+	pin_server "$server_url" "0-$((server_cores - 1))"
+	pin_server "$(replace_port "$server_url" "$clone_port")" "0-$((server_cores - 1))"
 	for run in $(seq 0 "$run_count"); do
 		# A machine's speed drifts within seconds, so each run alternates too. Run 0 is the warm-up.
-		((run != 1)) || first_times="$(read_cpu_times "${server_urls[0]}")"
+		((run != 1)) || first_times="$(read_cpu_times "$server_url")"
 		rm -f "$directory"/{plain,split}.txt
 		for _ in $(seq $((run ? slice_count : 1))); do
 			run_load "$clone_port" $((clone_port + 1)) 0 "$slice_seconds" >>"$directory/plain.txt"
@@ -155,11 +163,25 @@ measure_server() {
 		((run == 0)) || echo "$1: $rate of $plain_rate transactions/s ($(calculate 2 "$rate / $plain_rate")), $bytes of" \
 			"$plain_bytes WAL bytes ($(calculate 2 "$bytes / $plain_bytes")), caught up in $(calculate 1 "$(get_time) - $load_end") s"
 	done
-	((is_prepared)) || echo "$first_times $(read_cpu_times "${server_urls[0]}")" | awk -v name="$1" '{
+	((is_prepared)) || echo "$first_times $(read_cpu_times "$server_url")" | awk -v name="$1" '{
 		printf "%s: WAL senders add %.1f%% to the CPU time\n", name, 100 * ($3 - $1) / ($4 - $2) }'
-	pin_server "${server_urls[0]}" "$(taskset --cpu-list --pid $$ | sed 's/.* //')"
+	pin_server "$server_url" "$(taskset --cpu-list --pid $$ | sed 's/.* //')"
 	stop_background_processes
 	tablesplit verify >"$directory/verify.log" 2>&1 || { cat "$directory/verify.log" >&2; exit 1; }
+}
+
+# measure_idle_cost first waits for the pools to close the sessions of the copy.
+measure_idle_cost() {
+	local first_times seconds=20
+	sleep 40
+	first_times="$(read_split_cpu_seconds)"
+	sleep "$seconds"
+	echo "idle: cores of $(format_cpu_use "$first_times" "$seconds" 2)," \
+		"$(count_sessions "$source_url") connections to the source, $(count_sessions "${shard_urls[0]}") to a shards' database"
+}
+
+count_sessions() {
+	run_sql "$1" --command "SELECT count(*) FROM pg_stat_activity WHERE application_name LIKE 'tablesplit%'"
 }
 
 # The clone and the two poolers listen on this loopback port and the next two.
@@ -168,18 +190,19 @@ start_cluster --shard-nodes $((shard_count / shards_per_server))
 load_rows
 tablesplit start >/dev/null
 tablesplit wait --until ready >/dev/null 2>&1
-metadata="$(run_sql "$source_url" --command "SELECT pubname FROM pg_publication")"
-server_urls=("$source_url") account_expressions=("random_zipfian(0, $((account_count - 1)), 1.001)")
+server_url="$source_url" tables=(public.shipments) account_expressions=("random_zipfian(0, $((account_count - 1)), 1.001)")
+[[ "$phases" != *" idle "* ]] || measure_idle_cost
 [[ "$phases" != *" streaming "* ]] || measure_server streaming
 tablesplit cutover --shards "$canary_shard" >/dev/null
 [[ "$phases" != *" fenced "* ]] || is_routed=1 measure_server fenced
 [[ "$phases" == *" shard "* ]] || exit 0
 
 tablesplit cutover >/dev/null
-server_urls=() account_expressions=()
+# PgBouncer refuses the URL's search_path, so the scripts qualify the tables' names.
+server_url="${shard_urls[(canary_shard + 1) % shard_count]%&options=*}" tables=() account_expressions=()
 for shard in "${!shard_urls[@]}"; do
-	[ "$(get_port "${shard_urls[shard]}")" == "$(get_port "${shard_urls[(canary_shard + 1) % shard_count]}")" ] || continue
-	server_urls+=("${shard_urls[shard]}")
+	[ "$(get_port "${shard_urls[shard]}")" == "$(get_port "$server_url")" ] || continue
+	tables+=("shard_$shard.shipments")
 	account_expressions+=("$(run_sql "${shard_urls[shard]}" --command "SELECT 'CASE ' ||
 		string_agg(DISTINCT 'WHEN random(0, 1) = 0 THEN ' || account_id, ' ') || ' ELSE ' || min(account_id) || ' END'
 		FROM shipments")")

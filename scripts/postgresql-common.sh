@@ -68,3 +68,28 @@ start_pooler() {
 		background_pids+=($!)
 	done
 }
+
+# sum_cpu_seconds reads process IDs, and prints the CPU time of those processes and of their children that have exited.
+sum_cpu_seconds() {
+	{ sed 's|.*|/proc/&/stat|' | xargs --no-run-if-empty cat 2>/dev/null || true; } | sed 's/.*) //' |
+		awk -v rate="$(getconf CLK_TCK)" '{ ticks += $12 + $13 + $14 + $15 } END { print ticks / rate }'
+}
+
+# read_split_cpu_seconds prints the CPU time of the servers without the sessions of pgbench, of the splitters, and of
+# the other nodes.
+read_split_cpu_seconds() {
+	local server_pids client_seconds
+	server_pids="$(head --quiet --lines 1 "$directory"/postgresql/*/postmaster.pid)"
+	client_seconds="$(run_sql "$source_url" --command "SELECT pid FROM pg_stat_activity WHERE application_name = 'pgbench'" |
+		sum_cpu_seconds)"
+	echo "$(calculate 2 "$({ echo "$server_pids"; pgrep --parent "${server_pids//$'\n'/,}"; } | sum_cpu_seconds) - $client_seconds")" \
+		"$(pgrep --full -- "$TABLESPLIT_CONFIG --name splitter" | sum_cpu_seconds)" \
+		"$(pgrep --full -- "$TABLESPLIT_CONFIG --name (search|controller|gateway|proxy)" | sum_cpu_seconds)"
+}
+
+# format_cpu_use FIRST_TIMES DIVISOR DECIMALS prints the growth of read_split_cpu_seconds since FIRST_TIMES, over DIVISOR.
+format_cpu_use() {
+	echo "$1 $(read_split_cpu_seconds)" | awk -v divisor="$2" -v number="%.$3f" '{
+		printf "servers " number ", splitters " number ", other nodes " number,
+			($4 - $1) / divisor, ($5 - $2) / divisor, ($6 - $3) / divisor }'
+}
