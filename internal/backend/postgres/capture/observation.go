@@ -79,8 +79,15 @@ var selectUsers = `WITH slots AS MATERIALIZED (SELECT * FROM pg_replication_slot
 
 // listUsers returns the members that are installed, and that have the present format.
 func (g *slotGroup) listUsers(ctx context.Context, connection *pgx.Conn) ([]slotUser, error) {
+	return g.listUsersAmong(ctx, connection, g.members)
+}
+
+// listUsersAmong is listUsers for some of the members. The time to plan its query grows with their number.
+func (g *slotGroup) listUsersAmong(
+	ctx context.Context, connection *pgx.Conn, members []*ReplicationSlot,
+) ([]slotUser, error) {
 	var names, queries []string
-	for _, member := range g.members {
+	for _, member := range members {
 		names = append(names, member.Store.Metadata)
 	}
 	var indexes []int
@@ -98,7 +105,7 @@ func (g *slotGroup) listUsers(ctx context.Context, connection *pgx.Conn) ([]slot
 		err = row.Scan(&index, &u.slotName, &u.messagePrefix, &u.startLSN, &u.confirmedLSN, &u.isUsable, &u.isAdopted,
 			&u.hasPublication, &u.numberingID, &u.head, &u.hasUnmarkedChanges, &u.isOwner, &u.hasFence,
 			&u.ownershipVersion, &u.definitionVersion, &u.flushLSN, &u.requirement)
-		u.store = g.members[index].Store
+		u.store = members[index].Store
 		return u, err
 	})
 }

@@ -112,7 +112,7 @@ func (r *ReplicationSlot) joinSlot(ctx context.Context, connection *pgx.Conn, bo
 	if err != nil {
 		return err
 	}
-	isShared, err := g.adoptMembers(ctx, connection, slotName)
+	isShared, err := g.prepareJoin(ctx, connection, r, slotName)
 	if err != nil {
 		return err
 	}
@@ -146,6 +146,9 @@ func (r *ReplicationSlot) joinSlot(ctx context.Context, connection *pgx.Conn, bo
 	// The log starts at this marker. In an owner it is above every cursor, so each sink finds the gap.
 	_, err = connection.Exec(ctx, s.Expand("SELECT {meta}.append_marker(0, ''); "+
 		"UPDATE {meta}.store SET has_had_slot = true; UPDATE {meta}.log_progress SET numbering = gen_random_uuid()"))
+	if err == nil {
+		g.lastJoined = r
+	}
 	return err
 }
 

@@ -37,6 +37,8 @@ type slotGroup struct {
 	// permit keeps all but one call of a process from waiting for the slot's lock on a connection.
 	permit       *semaphore.Weighted
 	observations wait.SharedCall[[]slotUser]
+	// lastJoined, which permit guards, is nil or the last member that this process has given a position.
+	lastJoined *ReplicationSlot
 
 	mutex sync.Mutex
 	// multiplexer is the last one that was started, or nil.
@@ -108,6 +110,23 @@ func (g *slotGroup) convertMembers(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// prepareJoin is adoptMembers before joining gets a position. The members join one after another, and the first of
+// them adopts all, so the others read only themselves and the previous one.
+func (g *slotGroup) prepareJoin(
+	ctx context.Context, connection *pgx.Conn, joining *ReplicationSlot, slotName string,
+) (isUsed bool, err error) {
+	if g.lastJoined != nil && g.lastJoined != joining {
+		users, err := g.listUsersAmong(ctx, connection, []*ReplicationSlot{g.lastJoined, joining})
+		if err != nil {
+			return false, err
+		}
+		if len(users) == 2 && users[0].isAdopted && users[1].isAdopted && (users[0].isUsable || users[1].isUsable) {
+			return true, nil
+		}
+	}
+	return g.adoptMembers(ctx, connection, slotName)
 }
 
 // adoptMembers moves the members that have another slot, as each had in earlier releases, to the group's. That becomes
