@@ -113,7 +113,7 @@ func (l *tableLoader) endOtherLoads(lastRange change.KeyRange) {
 // A slot that existed during the load would have had to read the WAL of every load on its server.
 func (l *tableLoader) endLoad(ctx context.Context) error {
 	s := l.store
-	for {
+	for isFirst := true; ; isFirst = false {
 		var isLoaded bool
 		var writerID uint32
 		err := s.Binder.ConnectMetadata(ctx, s.Pools.Sink, func(connection *pgx.Conn, _ *meta.Binding) error {
@@ -122,10 +122,10 @@ func (l *tableLoader) endLoad(ctx context.Context) error {
 		if err != nil || isLoaded {
 			return err
 		}
-		if err = l.buildIndexes(ctx); err == nil && l.ensureSlot != nil {
+		if err = l.buildIndexes(ctx, isFirst); err == nil && l.ensureSlot != nil {
 			err = l.ensureSlot(ctx)
 		}
-		// A migration skips a table that is not loaded, and updates its row instead.
+		// A migration skips a table that is not loaded, and updates its row instead. So does the first ensureSlot.
 		if err == nil {
 			err = meta.LogHead{Store: s, Pool: s.Pools.Sink}.Execute(ctx, "UPDATE {meta}.store SET is_loaded = true WHERE xmin = $1", writerID)
 		}
@@ -135,8 +135,9 @@ func (l *tableLoader) endLoad(ctx context.Context) error {
 	}
 }
 
-// buildIndexes completes the table's definition, once its server has room for another build.
-func (l *tableLoader) buildIndexes(ctx context.Context) error {
+// buildIndexes completes the table's definition, once its server has room for another build. Only the first call
+// is a bulk operation. A later one usually finds nothing to build, and mostly waits for the source's definition.
+func (l *tableLoader) buildIndexes(ctx context.Context, isFirst bool) error {
 	if l.siblings != nil {
 		stored, _ := l.siblings.buildPermits.LoadOrStore(l.store.Pools.Outages, semaphore.NewWeighted(maxConcurrentBuilds))
 		permits := stored.(*semaphore.Weighted)
@@ -145,9 +146,11 @@ func (l *tableLoader) buildIndexes(ctx context.Context) error {
 		}
 		defer permits.Release(1)
 	}
-	return meta.RunBulkOperation(ctx, l.store, func() error {
-		return tabledef.TableDefinition{Store: l.store}.Synchronize(ctx)
-	})
+	synchronize := func() error { return tabledef.TableDefinition{Store: l.store}.Synchronize(ctx) }
+	if !isFirst {
+		return synchronize()
+	}
+	return meta.RunBulkOperation(ctx, l.store, synchronize)
 }
 
 // SynchronizeDefinition gives a loaded shard or combined copy what the source's definition has gained since the load.
