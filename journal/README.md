@@ -77,6 +77,7 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [proxy-consistency.md](proxy-consistency.md) | Unique values, reference commits, `now()` and deadlocks across sides |
 | [proxy-speed.md](proxy-speed.md) | The proxy's roofline, wake-ups, cold backends and resets |
 | [query-planner.md](query-planner.md) | Proving that a statement needs one shard, and `queries` |
+| [where-time-goes-postgresql.md](where-time-goes-postgresql.md) | Where the time of a PostgreSQL split goes, and every target beside its figure |
 | [postgresql-speed.md](postgresql-speed.md) | What a split costs PostgreSQL |
 | [cutover-collapse.md](cutover-collapse.md) | Why the cycle collapsed at 10,000 writes/s, its roofline, and the rollback under overload |
 | [bulk-bursts.md](bulk-bursts.md) | Why the application's p99 rose while a third of the cores were idle |
