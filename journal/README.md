@@ -37,7 +37,7 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | File | Subject |
 |---|---|
 | [row-storage.md](row-storage.md) | Row storage |
-| [evidence-of-lost-rows.md](evidence-of-lost-rows.md) | Merges without tombstones, the check of each rewrite, and saved rows |
+| [evidence-of-lost-rows.md](evidence-of-lost-rows.md) | Merges without tombstones, the check of each rewrite, two failed attempts to find any loss, and saved rows |
 | [write-cost.md](write-cost.md) | The storage cost of a write |
 | [search-index.md](search-index.md) | The search index's layout |
 | [search-scaling.md](search-scaling.md) | Reading the index through a cache, and searching it at full size |
@@ -96,7 +96,7 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [speed.md](speed.md) | Speed of the whole split |
 | [gains.md](gains.md) | The gain over the baseline, and of each change by itself |
 | [first-release-performance.md](first-release-performance.md) | Runs of the first release on one machine |
-| [one-machine.md](one-machine.md) | Runs on one machine after the first release, and beside it |
+| [one-machine.md](one-machine.md) | Each target on one machine: its figure, roofline, attempts and obstacle, and the runs |
 | [copy-speed.md](copy-speed.md) | From start to ready: hops, stages and placement |
 | [priority.md](priority.md) | Keeping the copy out of the write latency |
 | [admission.md](admission.md) | Admission at each node |
