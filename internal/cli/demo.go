@@ -18,6 +18,9 @@ baseline: 2s
 steps: [copy, verify, cutover, {wait: 3s}, rollback, verify, cutover]
 `
 
+// postgreSQLDemoShardCount replaces the default of 64, whose streams alone saturate two cores on PostgreSQL.
+const postgreSQLDemoShardCount = 8
+
 func (a *application) newDemoCommand() *cobra.Command {
 	var backends backendFlags
 	command := &cobra.Command{
@@ -26,6 +29,9 @@ func (a *application) newDemoCommand() *cobra.Command {
 			spec, err := workload.Parse([]byte(demoWorkload))
 			if err != nil {
 				return err
+			}
+			if backends.store.isExternal {
+				spec.Shards = postgreSQLDemoShardCount
 			}
 			a.logf("%s", sprintf("Splitting %d rows into %d shards and a search index, under %.0f writes/s.", spec.Rows, spec.Shards, spec.WritesPerSecond))
 			options := bench.Options{Spec: spec, IgnoresTimeBounds: true}
