@@ -164,6 +164,8 @@ func TestTransactionsOnDifferentSides(t *testing.T) {
 		third.requireResult(update, "UPDATE 1")
 		third.run("COMMIT")
 	})
+	runCase("no shard commits after the source has lost an advisory lock", c.testLostAdvisoryLocks)
+	runCase("a write under an advisory lock commits and keeps the lock", testWritesUnderAdvisoryLocks)
 	runCase("a listener learns that it may have missed notifications", func(listener, writer sqlClient) {
 		listener.run("LISTEN events")
 		writer.run("UPDATE events SET amount = 1 WHERE id = {a}")

@@ -84,6 +84,9 @@ func (s *session) runEnd(found *subject) error {
 		if err := s.requireOneWriteSide(); err != nil {
 			return s.refuseCommit(found.unit, err)
 		}
+		if err := s.prepareCommit(); err != nil {
+			return s.refuseCommit(found.unit, err)
+		}
 		target = s.getCurrentSide()
 	}
 	if plan.Control == route.TwoPhase && !transaction.isFailed {
@@ -142,17 +145,37 @@ func (s *session) requireOneWriteSide() error {
 // enterCommittingSide precedes a Sync, which commits an implicit transaction on the session's server connection.
 func (s *session) enterCommittingSide() error {
 	transaction := &s.routing.transaction
-	if transaction.isExplicit || !s.hasOtherParts() {
+	if transaction.isExplicit || !s.hasOtherParts() && !s.needsCommitPreparation(tablelessPlan) {
 		return nil
 	}
 	if err := s.awaitReplies(); err != nil || transaction.isFailed {
 		return err
 	}
-	if err := s.requireOneWriteSide(); err != nil {
-		return err
+	if s.hasOtherParts() {
+		if err := s.requireOneWriteSide(); err != nil {
+			return err
+		}
+		if _, err := s.runQuery(destination{side: s.getCurrentSide()}, ""); err != nil {
+			return err
+		}
 	}
-	_, err := s.runQuery(destination{side: s.getCurrentSide()}, "")
-	return err
+	return s.prepareCommit()
+}
+
+// prepareCommit runs between a transaction's last statement and its commit.
+func (s *session) prepareCommit() error { return s.confirmAdvisoryLocks() }
+
+// needsCommitPreparation reports whether prepareCommit may have work if a statement of lastPlan ends the transaction.
+// The commit then must not be in the statement's round trip.
+func (s *session) needsCommitPreparation(lastPlan *route.Plan) bool {
+	return (lastPlan.Has(route.WritesShard) || s.mayHaveWrittenShard()) && s.holdsSessionLock()
+}
+
+// mayNeedCommitPreparation is needsCommitPreparation for a statement that has not been routed, which can take locks on
+// its values, or turn out to be any other by SQL's EXECUTE.
+func (s *session) mayNeedCommitPreparation(plan *route.Plan) bool {
+	return (plan.WritesUniqueValues() || plan.Kind == route.Execute || s.needsCommitPreparation(plan)) &&
+		s.proxy.source.Ownership.PeekLast().IsDivided
 }
 
 // canDelay reports whether the proxy answers a command itself, so that the transaction needs no connection yet.

@@ -216,19 +216,41 @@ func (s *session) leaveServer() error {
 			return err
 		}
 	}
-	for s.failure == nil && (s.isReplying || s.cancelCount > 0) {
-		s.changed.Wait()
+	if err := s.awaitUnusedServer(); err != nil {
+		return err
 	}
-	switch {
-	case s.failure != nil:
-		return s.failure
-	case isKept || s.keepsServer():
-		s.server, s.routing.parked = nil, append(s.routing.parked, server)
-	default:
+	if isKept || s.keepsServer() {
+		s.parkServer()
+	} else {
 		s.releaseServer()
 	}
 	return nil
 }
+
+// switchServer makes target, which the session holds, its server connection. It parks the present one as it is.
+func (s *session) switchServer(target *serverConnection) error {
+	if err := s.awaitUnusedServer(); err != nil || s.server == target {
+		return err
+	}
+	if s.server != nil {
+		s.parkServer()
+	}
+	s.activate(target)
+	return nil
+}
+
+// awaitUnusedServer returns once the session's server connection has no request, reply or cancel request under way.
+func (s *session) awaitUnusedServer() error {
+	if err := s.awaitReplies(); err != nil {
+		return err
+	}
+	for s.failure == nil && (s.isReplying || s.cancelCount > 0) {
+		s.changed.Wait()
+	}
+	return s.failure
+}
+
+func (s *session) parkServer() { s.server, s.routing.parked = nil, append(s.routing.parked, s.server) }
 
 // rollBackPart makes the session's server connection idle, and reads what it has changed in the session.
 func (s *session) rollBackPart() error {

@@ -6,7 +6,11 @@ import (
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 )
 
-const probeStatementName = reservedPrefix + "probe"
+const (
+	probeStatementName = reservedPrefix + "probe"
+	// advisoryLockRowName is not a valid name of a setting.
+	advisoryLockRowName = "advisory lock"
+)
 
 // bufferCheckQuery fails once the backend has used a temporary table. No catalog shows that after a rollback.
 const bufferCheckQuery = "SELECT WHERE pg_catalog.set_config('temp_buffers', '100', true) = " +
@@ -39,7 +43,8 @@ SELECT pg_catalog.convert_to(name, 'UTF8'), pg_catalog.convert_to(value, 'UTF8')
 		OR EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE from_sql)
 		OR EXISTS (SELECT FROM pg_catalog.pg_depend WHERE refobjid = pg_catalog.pg_my_temp_schema()
 			AND refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass)
-		OR EXISTS (SELECT FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid())
+	UNION ALL SELECT 7, '` + advisoryLockRowName + `', NULL
+		WHERE EXISTS (SELECT FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid())
 ) state(step, name, value) ORDER BY step`
 
 type probeResult struct {
@@ -47,6 +52,7 @@ type probeResult struct {
 	settings               []pgwire.Parameter
 	placeholders, channels []string
 	needsPin, hasFailed    bool
+	hasAdvisoryLock        bool
 }
 
 // sendProbe asks an idle server connection for the session's state. The client does not wait for the answer.
@@ -84,6 +90,7 @@ func (s *sessionState) recordProbeRow(frame pgwire.Frame) {
 	switch {
 	case value == nil:
 		s.probe.needsPin = true
+		s.probe.hasAdvisoryLock = s.probe.hasAdvisoryLock || string(name) == advisoryLockRowName
 		if channel, isChannel := strings.CutPrefix(string(name), " "); isChannel {
 			s.probe.channels = append(s.probe.channels, channel)
 		}
@@ -98,6 +105,7 @@ func (s *session) finishProbe() {
 	state := &s.state
 	state.setSettings(state.probe.settings, state.probe.placeholders)
 	s.server.isPinned, s.server.stateVersion = state.probe.needsPin, state.version
+	s.server.hasSessionLock = state.probe.hasAdvisoryLock || state.probe.hasFailed
 	if state.probe.hasFailed {
 		s.server.isPinned, state.retriesProbe, s.server.hasProbeStatement = true, true, false
 	} else {

@@ -59,7 +59,8 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 		s.routing.attempt.state = attemptOpen
 	}
 	// A Sync commits an implicit transaction, so it has to wait if that has anything else to commit.
-	sendsSync := u.needsSync && (transaction.isExplicit || !s.hasOtherParts() && (!isAttempt || !s.hasState(server)))
+	sendsSync := u.needsSync && (transaction.isExplicit ||
+		!s.hasOtherParts() && (!isAttempt || !s.hasState(server)) && !s.needsCommitPreparation(found.plan))
 	if found.plan.Control == route.RollbackTo {
 		transaction.isFailed = false
 	}

@@ -70,6 +70,8 @@ type serverConnection struct {
 	hasForeignSequenceValues bool
 	// isPinned is the last probe's result. mayGetCancel means that a cancel request may still arrive.
 	isPinned, mayGetCancel bool
+	// hasSessionLock means that the last probe has found an advisory lock, or has failed.
+	hasSessionLock bool
 	// mayHaveRunPrepare means that lastOwner has sent a text that could run SQL's PREPARE without a stored routine.
 	mayHaveRunPrepare bool
 	// hasTemporaryBuffers means that temp_buffers can no longer be set, which no reset reverses.
@@ -145,7 +147,7 @@ func (c *serverConnection) run() {
 	c.socket.Close()
 }
 
-// lockOwner returns the session that holds the connection, locked, or nil. It waits while the connection is parked.
+// lockOwner returns the session that holds the connection, locked, or nil. The connection may be parked.
 func (c *serverConnection) lockOwner() *session {
 	for {
 		owner := c.owner.Load()
@@ -153,10 +155,7 @@ func (c *serverConnection) lockOwner() *session {
 			return nil
 		}
 		owner.mutex.Lock()
-		for owner.server != c && c.owner.Load() == owner {
-			owner.changed.Wait()
-		}
-		if owner.server == c {
+		if c.owner.Load() == owner {
 			return owner
 		}
 		owner.mutex.Unlock()
@@ -164,12 +163,26 @@ func (c *serverConnection) lockOwner() *session {
 }
 
 func (c *serverConnection) processReplies() (isServerWaiting bool, err error) {
-	owner := c.lockOwner()
-	if owner == nil {
-		return false, c.discardReplies()
+	for {
+		owner := c.lockOwner()
+		switch {
+		case owner == nil:
+			return false, c.discardReplies()
+		case owner.server == c:
+			defer owner.mutex.Unlock()
+			return owner.forwardReplies(c)
+		case c.reader.HasMessage(pgwire.NotificationResponse):
+			// The client gets it once the connection is no longer parked.
+			owner.changed.Wait()
+			owner.mutex.Unlock()
+		default:
+			defer owner.mutex.Unlock()
+			if err = c.discardReplies(); pgwire.GetCode(err) != "" {
+				owner.fail(err)
+			}
+			return false, err
+		}
 	}
-	defer owner.mutex.Unlock()
-	return owner.forwardReplies(c)
 }
 
 // discardReplies reads what a server sends unasked. Any other message means that the connection is of no further use.
@@ -179,12 +192,16 @@ func (c *serverConnection) discardReplies() error {
 		if !isComplete {
 			return err
 		}
-		c.forwardsMessage = false
+		if c.forwardsMessage = false; frame.IsContinuation {
+			continue
+		}
 		switch frame.Type {
 		case pgwire.ParameterStatus:
 			c.upstream.RecordParameter(frame.GetBody())
 			c.hasNewParameters = true
 		case pgwire.NoticeResponse, pgwire.NotificationResponse:
+		case pgwire.ErrorResponse:
+			return pgwire.DecodeError(frame.GetBody())
 		default:
 			return errUnexpectedReply
 		}

@@ -164,8 +164,8 @@ func (s *session) planSubject(found *subject) error {
 		s.planSeveralStatements(found)
 	case u.isQuery() && found.plan.Kind == route.GroupDDL:
 		found.isSplit = !slices.Contains(found.text.Names, "concurrently")
-	case u.isQuery() && !s.routing.transaction.isExplicit && s.hasAnyState():
-		// The Query would commit the open batch on one connection, before the router has seen its result.
+	case u.isQuery() && !s.routing.transaction.isExplicit && (s.hasAnyState() || s.mayNeedCommitPreparation(found.plan)):
+		// The Query would commit on one connection, before the router has seen its result.
 		found.isSplit = found.text.Flags&sqltext.MayCopy == 0 && !found.plan.Has(route.HasSeveralCommands)
 	}
 	return nil

@@ -122,6 +122,17 @@ func (r *Reader) IsNext(messageType byte) bool {
 	return r.remainingLength == 0 && r.start < r.end && r.buffer[r.start] == messageType
 }
 
+// HasMessage reports whether the input so far has the header of a message of messageType that Next has not returned.
+func (r *Reader) HasMessage(messageType byte) bool {
+	for start := r.start + r.remainingLength; start+HeaderLength <= r.end; {
+		if r.buffer[start] == messageType {
+			return true
+		}
+		start += int(binary.BigEndian.Uint32(r.buffer[start+1:])) + 1
+	}
+	return false
+}
+
 // IsInMessage reports whether the input so far ends within a message.
 func (r *Reader) IsInMessage() bool { return r.remainingLength > 0 || r.start < r.end }
 

@@ -1,0 +1,61 @@
+package proxy
+
+import (
+	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+)
+
+// Advisory locks are on the source, and end with their backend, while the writes that they protect can be on a shard. So
+// the loss of any of its connections ends a session, and a commit on a shard follows a round trip to the locks' backend.
+
+// holdsSessionLock reports whether the session had an advisory lock at the end of its last transaction.
+func (s *session) holdsSessionLock() bool {
+	return s.findConnection(func(server *serverConnection) bool { return server.hasSessionLock }) != nil
+}
+
+// findLockConnection returns the connection to the source if it may have an advisory lock, and otherwise nil.
+func (s *session) findLockConnection() *serverConnection {
+	return s.findConnection(func(server *serverConnection) bool {
+		return server.database.isSource() && (server.hasSessionLock || s.isPart(server) && server.part.hasState)
+	})
+}
+
+// findConnection returns the session's server connection or a parked one, or nil if matches accepts none.
+func (s *session) findConnection(matches func(*serverConnection) bool) *serverConnection {
+	if s.server != nil && matches(s.server) {
+		return s.server
+	}
+	if index := slices.IndexFunc(s.routing.parked, matches); index >= 0 {
+		return s.routing.parked[index]
+	}
+	return nil
+}
+
+// confirmAdvisoryLocks returns once the backend with the session's locks has answered. It changes no transaction.
+func (s *session) confirmAdvisoryLocks() error {
+	holder, current := s.findLockConnection(), s.server
+	if holder == nil || !s.mayHaveWrittenShard() {
+		return nil
+	}
+	if err := s.switchServer(holder); err != nil {
+		return err
+	}
+	if holder.isBatchOpen {
+		// A Sync would commit an implicit transaction, and release its locks.
+		holder.output = pgwire.AppendStatementMessage(holder.output, pgwire.Close, refusedStatementName)
+		holder.expect(request{messageType: pgwire.Close, origin: forRouting})
+	} else {
+		holder.sendSync(forRouting)
+	}
+	if err := s.awaitReplies(); err != nil || current == nil {
+		return err
+	}
+	return s.switchServer(current)
+}
+
+func (s *session) mayHaveWrittenShard() bool {
+	transaction := &s.routing.transaction
+	return transaction.bound != nil && !transaction.bound.isSource() ||
+		transaction.undetermined != nil && !transaction.undetermined.isSource()
+}
