@@ -203,6 +203,12 @@ func (s *session) resolveStatement(name []byte, acceptsAnyColumns bool) (_ *serv
 		server.expect(request{messageType: pgwire.Parse, origin: forClient})
 		server.hasUnnamedStatement, s.statements.unnamedChange.isInOpenBatch = true, true
 	}
+	if len(name) == 0 && s.statements.unnamed.text == nil {
+		// The server may have one from splitQuery, or from before a Query on another connection.
+		server.output = pgwire.AppendStatementMessage(server.output, pgwire.Close, "")
+		server.expect(request{messageType: pgwire.Close, origin: forClient})
+		server.hasUnnamedStatement = false
+	}
 	statement := s.statements.named[string(name)]
 	if statement == nil {
 		return nil, true, nil
