@@ -97,6 +97,11 @@ func (c sqlClient) run(steps ...string) {
 func (c sqlClient) requireWait(sql string) {
 	result := make(chan string, 1)
 	go func() { result <- c.query(sql) }()
+	c.requireCanceled(sql, result)
+}
+
+// requireCanceled is requireWait for a statement that is running.
+func (c sqlClient) requireCanceled(sql string, result <-chan string) {
 	for {
 		select {
 		case code := <-result:

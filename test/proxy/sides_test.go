@@ -178,10 +178,14 @@ func TestTransactionsOnDifferentSides(t *testing.T) {
 			listener.Fatalf("the wait returned %v, expected the end of the session", err)
 		}
 	})
-	c.restartProxies("proxy:\n  wait_timeout: 1s\n")
+	runCase("no proxy joins an old reference row once the new one is visible", c.testUnacknowledgedReferences)
+	runCase("a transaction that blocks a migration does not wait for the streams", c.testJoinBesideMigration)
+	c.restartProxies("pool_size: 1")
+	runCase("a queued read waits for the total table again after a failover", c.testQueuedReadDuringFailover)
+	c.restartProxies("wait_timeout: 1s")
 	runCase("no proxy shows an old reference row after its commit", func(writer, reader sqlClient) {
 		const read = "SELECT rate FROM shipments s JOIN carriers c ON c.id = carrier_id WHERE account_id = {a} LIMIT 1"
-		writer.requireAvailable("BEGIN; UPDATE carriers SET rate = 5", "UPDATE 1")
+		writer.requireAvailable("BEGIN; UPDATE carriers SET rate = 5 WHERE id = 1", "UPDATE 1")
 		c.runCommand("pause", "shard/1")
 		commit := writer.start("COMMIT")
 		select {
@@ -227,10 +231,11 @@ func TestTransactionsOnDifferentSides(t *testing.T) {
 	})
 }
 
-// restartProxies appends settings to the configuration.
-func (c *freightCluster) restartProxies(settings string) {
-	path := c.settings.Path
-	if err := os.WriteFile(path, append(must(os.ReadFile(path)), settings...), 0o600); err != nil {
+// restartProxies makes setting the only key of the configuration's last section, proxy.
+func (c *freightCluster) restartProxies(setting string) {
+	const section = "\nproxy:\n  "
+	others, _, _ := strings.Cut(string(must(os.ReadFile(c.settings.Path))), section)
+	if err := os.WriteFile(c.settings.Path, []byte(others+section+setting+"\n"), 0o600); err != nil {
 		c.Fatal(err)
 	}
 	c.stopNodes(config.RoleProxy)

@@ -6,8 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"net/url"
 	"os/exec"
 	"path/filepath"
@@ -208,15 +206,7 @@ func TestProxyNeverReturnsStaleRowDuringSplit(t *testing.T) {
 	c.runCommand("abort")
 	requireReads()
 
-	node := c.settings.ListNodes(config.RoleProxy)[0]
-	request := must(http.NewRequest(http.MethodGet, c.settings.GetHTTPURL(&node)+"/metrics", nil))
-	request.Header.Set("Authorization", "Bearer "+must(c.settings.ReadAdminToken()))
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer response.Body.Close()
-	if metrics := string(must(io.ReadAll(response.Body))); !strings.Contains(metrics, "\ntablesplit_proxy_clients 5\n") {
+	if metrics := c.readMetrics(); !strings.Contains(metrics, "\ntablesplit_proxy_clients 5\n") {
 		t.Fatalf("the metrics do not show 5 clients:\n%s", metrics)
 	}
 }

@@ -163,11 +163,19 @@ func (s *session) enterCommittingSide() error {
 }
 
 // prepareCommit runs between a transaction's last statement and its commit.
-func (s *session) prepareCommit() error { return s.confirmAdvisoryLocks() }
+func (s *session) prepareCommit() error {
+	if err := s.announceReferenceChange(); err != nil {
+		return err
+	}
+	return s.confirmAdvisoryLocks()
+}
 
 // needsCommitPreparation reports whether prepareCommit may have work if a statement of lastPlan ends the transaction.
 // The commit then must not be in the statement's round trip.
 func (s *session) needsCommitPreparation(lastPlan *route.Plan) bool {
+	if s.routing.hasChangedReferences || s.proxy.mayWriteReferences(lastPlan) {
+		return s.proxy.source.Ownership.PeekLast().IsDivided
+	}
 	return (lastPlan.Has(route.WritesShard) || s.mayHaveWrittenShard()) && s.holdsSessionLock()
 }
 

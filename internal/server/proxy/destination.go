@@ -25,9 +25,8 @@ type destination struct {
 	// isCheckedByTrigger means that the statement needs no side check of its own.
 	isCheckedByTrigger bool
 	// needsFence means that it reads the undivided source without a side check. See confirmFence.
-	needsFence bool
-	// readsReferences means that the statement may read a reference table, as a trigger or a foreign key does.
-	readsReferences bool
+	needsFence   bool
+	referenceUse referenceUse
 }
 
 // decider chooses destinations by R25's table. It does no I/O.

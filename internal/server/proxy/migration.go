@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"cmp"
 	"context"
 	_ "embed"
 	"maps"
@@ -185,22 +184,4 @@ func (s *session) followCommit(hasChangedDefinition, hasChangedReferences bool) 
 		return notice, s.awaitCommittedReferences()
 	}
 	return notice, nil
-}
-
-// awaitCommittedReferences has no timeout, like synchronous replication: the other proxies know nothing of the commit,
-// so it can be acknowledged only when no shard has the old rows.
-func (s *session) awaitCommittedReferences() error {
-	for {
-		_, _, err := s.proxy.waits.references.Await(nil)
-		if err == nil {
-			return nil
-		}
-		s.proxy.options.Logger.Warn("a commit waits for a shard to get its change of a reference table", "error", err)
-		s.mutex.Lock()
-		failure := cmp.Or(s.failure, s.proxy.lifetime.Err())
-		s.mutex.Unlock()
-		if failure != nil {
-			return failure
-		}
-	}
 }

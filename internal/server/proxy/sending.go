@@ -42,8 +42,7 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 		return errRetry
 	}
 	chosen.isCheckedByTrigger = s.isCheckedByTrigger(found, chosen)
-	chosen.readsReferences = found.plan.Has(route.ReadsReference|route.WritesShard) &&
-		len(s.proxy.options.Group.ReferenceTables) > 0
+	chosen.referenceUse = s.findReferenceUse(found.plan)
 	isAttempt, err := s.beginAttempt(chosen)
 	if err != nil {
 		return err
@@ -64,8 +63,7 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 	if found.plan.Control == route.RollbackTo {
 		transaction.isFailed = false
 	}
-	s.routing.hasChangedReferences = s.routing.hasChangedReferences || found.plan.Has(route.WritesReference) ||
-		found.plan.Kind == route.CrossShardRead && found.plan.Has(route.WritesSource)
+	s.routing.hasChangedReferences = s.routing.hasChangedReferences || s.proxy.mayWriteReferences(found.plan)
 	server.query, server.part.hasRun = found.query, server.part.hasRun || found.plan.Kind > route.Setting ||
 		found.plan.Kind == route.Tableless
 	server.mayHaveSessionState = server.mayHaveSessionState || chosen.side.isSource() && !isPlanned(found.plan)

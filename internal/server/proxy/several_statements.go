@@ -30,7 +30,8 @@ func (s *session) planSeveralStatements(found *subject) {
 	}
 	usesShard := s.hasOtherParts() ||
 		!s.getCurrentSide().isSource() && (s.hasState(s.server) || s.routing.transaction.isFailed)
-	needsRoute := merged.Kind == route.GroupDDL || hasRoute && (ownership.HasFence || ownership.IsDivided)
+	needsRoute := merged.Kind == route.GroupDDL || hasRoute && (ownership.HasFence || ownership.IsDivided) ||
+		ownership.IsDivided && (s.routing.hasChangedReferences || s.writesReferences(found))
 	// In the extended protocol, the data of a COPY would have to come between the statements.
 	found.plan, found.isSplit = &merged, (usesShard || needsRoute) && found.text.Flags&sqltext.MayCopy == 0
 }

@@ -148,6 +148,12 @@ func (s *session) planSubject(found *subject) error {
 		}
 	}
 	s.planText(found)
+	if s.writesReferences(found) {
+		// No side check would show that the last ownership is outdated.
+		if _, err := s.readOwnership(); err != nil {
+			return err
+		}
+	}
 	if u := found.unit; u == &s.routing.unit && (u.isQuery() || u.has(bindStep)) {
 		if err := s.announceStatement(found); err != nil {
 			return err
@@ -169,6 +175,13 @@ func (s *session) planSubject(found *subject) error {
 		found.isSplit = found.text.Flags&sqltext.MayCopy == 0 && !found.plan.Has(route.HasSeveralCommands)
 	}
 	return nil
+}
+
+// writesReferences reports whether any statement of a planned text may write a reference table.
+func (s *session) writesReferences(found *subject) bool {
+	return slices.ContainsFunc(found.query.Statements, func(statement route.Statement) bool {
+		return s.proxy.mayWriteReferences(statement.Plan)
+	})
 }
 
 func (s *session) planText(found *subject) {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 )
 
@@ -172,6 +174,8 @@ func (s *session) collectFrame(frame pgwire.Frame) error {
 		}
 		pending.needsSync = true
 		return s.runUnit()
+	case pgwire.CopyDone:
+		return s.endCopy(frame)
 	default:
 		return s.handleFrame(frame)
 	}
@@ -180,6 +184,20 @@ func (s *session) collectFrame(frame pgwire.Frame) error {
 		return s.runUnit()
 	}
 	return nil
+}
+
+// endCopy takes a CopyDone, which also commits a Query without BEGIN.
+func (s *session) endCopy(frame pgwire.Frame) error {
+	if s.isCopyingIn() && !s.routing.transaction.isExplicit && !frame.IsPartial {
+		if err := s.announceReferenceChange(); s.failure != nil {
+			return s.failure
+		} else if err != nil {
+			frame = pgwire.Frame{
+				Type: pgwire.CopyFail, Bytes: pgwire.AppendEncoded(nil, &pgproto3.CopyFail{Message: err.Error()}),
+			}
+		}
+	}
+	return s.handleFrame(frame)
 }
 
 // growUnit reports whether the unit has room for frame.

@@ -119,7 +119,11 @@ func (p *Proxy) initializeWaits() {
 	p.waits.heldTables = share(func(ctx context.Context, _ []uint32) ([]string, error) {
 		return p.options.Streams.ListHeldTables(ctx)
 	})
-	p.waits.references = p.shareReferenceWait(nil)
+	p.waits.references = source.NewSharedWait(func() (*heldTables, error) {
+		return nil, p.retryCatchUp(func(ctx context.Context, epochs []uint32) error {
+			return p.options.Streams.AwaitReferences(ctx, epochs, nil)
+		})
+	})
 }
 
 // retryCatchUp outlasts a handoff, a migration, a restart or a short repair.
@@ -144,19 +148,21 @@ func (p *Proxy) retryCatchUp(catchUp func(ctx context.Context, epochs []uint32) 
 
 // awaitStreams returns the result of a shared wait, or the statement's error.
 func (s *session) awaitStreams(shared *source.SharedWait[*heldTables]) (held *heldTables, err error) {
-	for isDone := false; !isDone; {
-		if s.isCancelPending {
-			return nil, errCanceled
-		}
-		if failure := s.runUnlocked(func() error {
-			held, isDone, err = shared.Await(s.interrupts)
-			return nil
-		}); failure != nil {
-			return nil, failure
-		}
+	stopWatching, isDone := s.watchMigration(), false
+	for !isDone && !s.isCancelPending && s.failure == nil {
+		s.mutex.Unlock()
+		held, isDone, err = shared.Await(s.interrupts)
+		s.mutex.Lock()
 	}
-	if err == nil {
+	switch isBlocking := stopWatching(); {
+	case s.failure != nil:
+		return nil, s.failure
+	case isDone && err == nil:
 		return held, nil
+	case isBlocking:
+		return nil, errBlocksMigration
+	case !isDone:
+		return nil, errCanceled
 	}
 	s.proxy.options.Logger.Warn("a stream has not caught up for a read", "error", err)
 	if errors.Is(err, context.DeadlineExceeded) {

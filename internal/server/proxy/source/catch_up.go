@@ -8,6 +8,9 @@ func NewSharedWait[T any](wait func() (T, error)) *SharedWait[T] {
 	return &SharedWait[T]{runs: batcher[T]{read: wait}}
 }
 
+// Start requests a run, and does not wait for it.
+func (w *SharedWait[T]) Start() { w.runs.requestRead() }
+
 // Await returns the result of a run that began after the call. isDone is false if interrupts has received first.
 func (w *SharedWait[T]) Await(interrupts <-chan struct{}) (result T, isDone bool, err error) {
 	requested := w.runs.requestRead()

@@ -47,6 +47,7 @@ type ShardDatabase struct {
 	reads        batcher[*Description]
 	last         atomic.Pointer[Description]
 	renewalTime  atomic.Int64
+	blockerReads batcher[[]uint32]
 }
 
 // OpenShardDatabase returns a ShardDatabase without connecting. schemas has those of its shards.
@@ -61,6 +62,7 @@ func (s *Source) OpenShardDatabase(
 	}
 	d := &ShardDatabase{Source: opened, source: s, sourceSchema: sourceSchema, schemas: schemas}
 	d.reads.read = d.readDescription
+	d.blockerReads.read = func() ([]uint32, error) { return queryValue[[]uint32](opened, migrationBlockersQuery) }
 	return d, nil
 }
 
@@ -80,6 +82,16 @@ func (d *ShardDatabase) ReadDescription() (*Description, error) { return d.reads
 func (d *ShardDatabase) IsCurrent(description *Description) bool {
 	return description != nil && description.readTime > d.source.Catalog.changeTime.Load()
 }
+
+// migrationBlockersQuery starts at the backends of tablesplit's role that wait for the lock of ALTER TABLE.
+const migrationBlockersQuery = `WITH RECURSIVE backends(pid) AS (
+		SELECT pid FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE NOT granted AND locktype = 'relation'
+			AND mode = 'AccessExclusiveLock' AND datname = current_database() AND usename = current_user
+		UNION SELECT unnest(pg_blocking_pids(pid)) FROM backends)
+	SELECT ARRAY(TABLE backends)`
+
+// ListMigrationBlockers returns the process IDs for which a migration waits, directly or through others.
+func (d *ShardDatabase) ListMigrationBlockers() ([]uint32, error) { return d.blockerReads.awaitRead() }
 
 type object struct {
 	ObjectID
@@ -131,12 +143,4 @@ func (d *ShardDatabase) readDescription() (*Description, error) {
 	}
 	d.last.Store(read)
 	return read, nil
-}
-
-// ReadIncarnation returns a text that changes with each restart or restore. metadata is a shard's quoted schema.
-func (d *ShardDatabase) ReadIncarnation(metadata string) (incarnation string, err error) {
-	err = d.runQueries(func(ctx context.Context, connection *pgx.Conn) error {
-		return connection.QueryRow(ctx, "SELECT "+metadata+".get_incarnation()").Scan(&incarnation)
-	})
-	return incarnation, err
 }

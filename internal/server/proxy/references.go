@@ -1,0 +1,210 @@
+package proxy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/source"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+// A change of a reference table is visible on the source before the streams have given it to the shards. No statement
+// may use the old rows from then on, and none should need the source or a stream while nothing changes. So:
+//
+//  1. Each shards' database has a version. A writer advances it after its writes, waits for referenceLeaseDuration, and
+//     then commits. A restart or a restore, which can lose rows, changes the version too.
+//  2. A proxy confirms a version by reading it, finding no writer on the source, and then waiting for the streams. The
+//     database then has the commit of each writer that has advanced it so far.
+//  3. A statement runs at once within referenceLeaseDuration of a read that has returned the confirmed version. After a
+//     read of another version it waits for the streams.
+
+// referenceLeaseDuration delays each commit of a reference table. A busy proxy reads a version twice in that time.
+const referenceLeaseDuration = 100 * time.Millisecond
+
+// referenceState is what the proxy knows of the reference tables in a shards' database.
+type referenceState struct {
+	// checks reads the version, and reports whether it is confirmedVersion.
+	checks           *source.SharedWait[bool]
+	catchUps         *source.SharedWait[*heldTables]
+	confirmedVersion atomic.Pointer[string]
+	// leaseStart is when the last check with the result true began. isRenewing means that hasLease has started another.
+	leaseStart atomic.Pointer[time.Time]
+	isRenewing atomic.Bool
+}
+
+func (p *Proxy) initializeReferenceState(d *database) {
+	state, metadata := &d.references, d.sides[0].metadata
+	var shards []int
+	for _, member := range d.sides {
+		shards = append(shards, member.shard)
+	}
+	state.checks = source.NewSharedWait(func() (isConfirmed bool, err error) {
+		defer state.isRenewing.Store(false)
+		startTime := time.Now()
+		version, err := d.catalog.ReadReferenceVersion(metadata)
+		if err != nil {
+			return false, err
+		}
+		if confirmed := state.confirmedVersion.Load(); confirmed == nil || *confirmed != version {
+			state.catchUps.Start()
+			return false, nil
+		}
+		state.leaseStart.Store(&startTime)
+		return true, nil
+	})
+	state.catchUps = source.NewSharedWait(func() (*heldTables, error) {
+		return nil, p.retryCatchUp(func(ctx context.Context, epochs []uint32) error {
+			version, err := d.catalog.ReadReferenceVersion(metadata)
+			if err != nil {
+				return err
+			}
+			hasWriter, err := p.source.HasReferenceWriter(true)
+			if err != nil {
+				return err
+			}
+			if err = p.options.Streams.AwaitReferences(ctx, epochs, shards); err == nil && !hasWriter {
+				state.confirmedVersion.Store(&version)
+			}
+			return err
+		})
+	})
+}
+
+// hasLease starts a renewal once half of the lease has passed.
+func (r *referenceState) hasLease() bool {
+	start := r.leaseStart.Load()
+	if start == nil {
+		return false
+	}
+	age := time.Since(*start)
+	if age > referenceLeaseDuration/2 && age < referenceLeaseDuration && !r.isRenewing.Swap(true) {
+		r.checks.Start()
+	}
+	return age < referenceLeaseDuration
+}
+
+// confirmReferencesEarly keeps the first statement after a cutover or a change from depending on the streams.
+func (p *Proxy) confirmReferencesEarly(ctx context.Context) {
+	for wait.Sleep(ctx, spareInterval) {
+		ownership := p.source.Ownership.PeekLast()
+		for _, d := range p.databases[1:] {
+			if ownership.IsDivided || ownership.Installation != 0 && d.references.confirmedVersion.Load() == nil {
+				d.references.checks.Start()
+			}
+		}
+	}
+}
+
+// referenceUse says how a statement on a shard depends on the reference tables.
+type referenceUse uint8
+
+const (
+	// mayReadReferences applies to a write, which has triggers and foreign keys, and to a transaction's snapshot.
+	mayReadReferences referenceUse = iota + 1
+	readsReferences
+)
+
+// findReferenceUse returns 0 if a statement of plan cannot depend on a reference table.
+func (s *session) findReferenceUse(plan *route.Plan) referenceUse {
+	switch {
+	case len(s.proxy.options.Group.ReferenceTables) == 0:
+		return 0
+	case plan.Has(route.ReadsReference):
+		return readsReferences
+	case plan.Has(route.WritesShard) || plan.Has(route.ReadsShard) && s.hasSnapshotIsolation():
+		return mayReadReferences
+	default:
+		return 0
+	}
+}
+
+// confirmReferences returns once the database of the session's server connection has each change of a reference table
+// that a proxy had committed before the call. A lease may be older than a restart, and so serves no new connection.
+func (s *session) confirmReferences(use referenceUse) error {
+	server := s.server
+	state := &server.database.references
+	if use == 0 || server.hasCurrentReferences && state.hasLease() {
+		return nil
+	}
+	var isConfirmed bool
+	err := s.runUnlocked(func() (err error) {
+		isConfirmed, _, err = state.checks.Await(nil)
+		return err
+	})
+	if err != nil {
+		return cmp.Or(s.failure, errors.Join(errRetry, err))
+	}
+	if !isConfirmed {
+		_, err = s.awaitStreams(state.catchUps)
+	}
+	if errors.Is(err, errBlocksMigration) && use != readsReferences {
+		// One server would also run the statement before the migration, which waits for this transaction.
+		return nil
+	}
+	server.hasCurrentReferences = server.hasCurrentReferences || err == nil
+	return err
+}
+
+// mayWriteReferences includes code that the planner cannot see into.
+func (p *Proxy) mayWriteReferences(plan *route.Plan) bool {
+	return len(p.options.Group.ReferenceTables) > 0 &&
+		(plan.Has(route.WritesReference) || plan.Kind == route.CrossShardRead && plan.Has(route.WritesSource))
+}
+
+// announceReferenceChange is the writer's step. It follows the transaction's writes, and sends nothing in it.
+func (s *session) announceReferenceChange() error {
+	if !s.routing.hasChangedReferences {
+		return nil
+	}
+	ownership, err := s.readOwnership()
+	if err != nil || !ownership.IsDivided {
+		return err
+	}
+	// A migration that changes no row must not make the shards' writes wait for the streams, which it stops.
+	p, isMigration := s.proxy, s.routing.hasChangedDefinition
+	err = s.runUnlocked(func() error {
+		if hasWriter, err := p.source.HasReferenceWriter(!isMigration); !hasWriter {
+			return err
+		}
+		var group errgroup.Group
+		for _, d := range p.databases[1:] {
+			if slices.ContainsFunc(d.sides, func(member *side) bool { return ownership.IsCutOver(member.shard) }) {
+				group.Go(func() error { return d.catalog.AdvanceReferenceVersion(d.sides[0].metadata) })
+			}
+		}
+		defer time.Sleep(referenceLeaseDuration)
+		return group.Wait()
+	})
+	if err == nil || s.failure != nil {
+		return err
+	}
+	p.options.Logger.Warn("a change of a reference table cannot be announced to the shards", "error", err)
+	return statementError{pgwire.NewError(unavailableCode,
+		"a shard cannot follow the change of a reference table; the proxy's log has the cause")}
+}
+
+// awaitCommittedReferences has no timeout, like synchronous replication: a routed client knows nothing of the commit,
+// so it can be acknowledged only when no shard has the old rows.
+func (s *session) awaitCommittedReferences() error {
+	for {
+		_, _, err := s.proxy.waits.references.Await(nil)
+		if err == nil {
+			return nil
+		}
+		s.proxy.options.Logger.Warn("a commit waits for a shard to get its change of a reference table", "error", err)
+		s.mutex.Lock()
+		failure := cmp.Or(s.failure, s.proxy.lifetime.Err())
+		s.mutex.Unlock()
+		if failure != nil {
+			return failure
+		}
+	}
+}

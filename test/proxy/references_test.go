@@ -1,0 +1,54 @@
+package proxy
+
+import (
+	"fmt"
+	"strings"
+)
+
+const (
+	joinRate   = "SELECT max(rate) FROM shipments s, carriers c WHERE account_id = "
+	updateRate = "UPDATE carriers SET rate = %d"
+)
+
+// testUnacknowledgedReferences stops the stream of account {a} between a reference table's write and its commit.
+func (c *freightCluster) testUnacknowledgedReferences(writer, reader sqlClient) {
+	source := c.connectClient(reader, c.source.GetURL("source"))
+	rate, copiedID := 0, source.query("SELECT max(id) + 100 FROM carriers")
+	for _, write := range []func() <-chan string{
+		func() <-chan string { return writer.runInBackground(fmt.Sprintf(updateRate, rate), false) },
+		func() <-chan string { return writer.runInBackground(fmt.Sprintf(updateRate, rate), true) },
+		func() <-chan string {
+			return writer.runInBackground(fmt.Sprintf("BEGIN; "+updateRate+"; COMMIT", rate), false)
+		},
+		func() <-chan string {
+			result, row := make(chan string, 1), fmt.Sprint(copiedID, "\t", rate)
+			go func() {
+				const copyRow = "COPY carriers (id, rate) FROM STDIN"
+				if _, err := writer.PgConn().CopyFrom(writer.Context(), strings.NewReader(row), copyRow); err != nil {
+					result <- err.Error()
+				}
+				close(result)
+			}()
+			return result
+		},
+	} {
+		reader.run(fmt.Sprint(joinRate, "{a} => ", rate))
+		rate++
+		source.run("BEGIN", "LOCK carriers IN SHARE MODE")
+		result := write()
+		source.waitUntil("SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'carriers'::regclass AND NOT granted)")
+		c.runCommand("pause", "shard/1")
+		source.run("COMMIT")
+		reader.waitUntil(fmt.Sprintf("SELECT max(rate) = %d FROM carriers", rate))
+		reader.run(fmt.Sprint(joinRate, "{b} => ", rate), "SELECT count(*) FROM accounts WHERE id = {a} => 1")
+		reader.requireWait(joinRate + "{a}")
+		c.runCommand("resume", "shard/1")
+		writer.requireResult(result, "")
+	}
+	writer.run(fmt.Sprintf(updateRate, 0))
+	// A confirmed version needs no stream.
+	reader.run(joinRate + "{a} => 0")
+	c.runCommand("pause", "shard/1")
+	defer c.runCommand("resume", "shard/1")
+	reader.run(joinRate + "{a} => 0")
+}
