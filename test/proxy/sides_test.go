@@ -180,6 +180,7 @@ func TestTransactionsOnDifferentSides(t *testing.T) {
 	})
 	runCase("no proxy joins an old reference row once the new one is visible", c.testUnacknowledgedReferences)
 	runCase("a transaction that blocks a migration does not wait for the streams", c.testJoinBesideMigration)
+	runCase("a transaction that blocks a migration looks up rows on the write sides", c.testLookupsBesideMigration)
 	c.restartProxies("pool_size: 1")
 	runCase("a queued read waits for the total table again after a failover", c.testQueuedReadDuringFailover)
 	c.restartProxies("wait_timeout: 1s")

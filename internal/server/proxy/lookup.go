@@ -227,10 +227,10 @@ func (s *session) locateRows(
 	if !plan.Has(changesShard|route.ReadsSystemColumn) && !d.isBoundToShard() && !d.hasSnapshot {
 		return nil, false, nil
 	}
-	if err := s.awaitTotal(&route.Plan{Kind: route.Lookup, Tables: []*route.Table{lookup.Table}}); err != nil {
+	if err := s.awaitAllShards(&route.Plan{Kind: route.Lookup, Tables: []*route.Table{lookup.Table}}); err != nil {
 		return nil, false, err
 	}
-	if located, count, err = s.queryShards(total, lookup); err != nil {
+	if located, count, err = s.queryAllShards(lookup); err != nil {
 		return nil, false, err
 	}
 	if count < rowCount {
@@ -251,11 +251,11 @@ const mayReferToHiddenRowQuery = `SELECT pg_catalog.has_any_column_privilege($1:
 	AND pg_catalog.row_security_active($2::pg_catalog.text)`
 
 // locateHiddenParents returns the shards of the parents that a policy may hide from the client, who can still use their
-// children and insert others. It follows R26's wait.
+// children and insert others. It follows awaitAllShards.
 func (s *session) locateHiddenParents() (shards []int, _ error) {
 	target, total := &s.routing.target, destination{side: s.proxy.sourceSide}
 	for index := range target.Children {
-		located, _, err := s.queryShards(total, &target.Children[index])
+		located, _, err := s.queryAllShards(&target.Children[index])
 		if err != nil {
 			return nil, err
 		}
@@ -270,7 +270,7 @@ func (s *session) locateHiddenParents() (shards []int, _ error) {
 		if values[0] != "t" {
 			continue
 		}
-		located, err := s.queryShardsAsProxy(&parent.RowLookup)
+		located, err := s.queryAllShardsAsProxy(&parent.RowLookup)
 		if err != nil {
 			return nil, err
 		}
@@ -283,13 +283,17 @@ func (p *Proxy) quoteSourceTable(table *route.Table) string {
 	return pgx.Identifier{p.sourceSide.schema, table.Name}.Sanitize()
 }
 
-// queryShardsAsProxy returns the shards of a lookup's rows in the total table. Like an index or a foreign key's check, it
+// queryShardsAsProxy returns the shards of a lookup's rows on the side queried. Like an index or a foreign key's check, it
 // sees the rows that the client may not read. The caller has verified that the client's role may run such a check.
-func (s *session) queryShardsAsProxy(lookup *route.RowLookup) ([]int, error) {
+func (s *session) queryShardsAsProxy(queried *side, lookup *route.RowLookup) ([]int, error) {
+	server := s.proxy.source
+	if !queried.isSource() {
+		server = queried.database.catalog.Source
+	}
 	s.proxy.metrics.lookupCount.Add(1)
 	var keys []string
 	err := s.runUnlocked(func() (err error) {
-		keys, err = s.proxy.source.FindKeys(lookup)
+		keys, err = server.FindKeys(queried.schema, lookup)
 		return err
 	})
 	const dataException, undefinedFunction = "22", "42883"

@@ -135,14 +135,11 @@ func (s *session) confirmReferences(use referenceUse) error {
 		return nil
 	}
 	var isConfirmed bool
-	err := s.runUnlocked(func() (err error) {
+	err := s.runOwnQuery(func() (err error) {
 		isConfirmed, _, err = state.checks.Await(nil)
 		return err
 	})
-	if err != nil {
-		return cmp.Or(s.failure, errors.Join(errRetry, err))
-	}
-	if !isConfirmed {
+	if err == nil && !isConfirmed {
 		_, err = s.awaitStreams(state.catchUps)
 	}
 	if errors.Is(err, errBlocksMigration) && use != readsReferences {

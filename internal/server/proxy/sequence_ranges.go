@@ -116,7 +116,7 @@ func (s *session) awaitIssuedValues(lookup *route.RowLookup, values []int64, seq
 	}
 	var keys []string
 	if err := s.runOwnQuery(func() (err error) {
-		keys, err = s.proxy.source.FindKeys(&issued)
+		keys, err = s.proxy.source.FindKeys(s.proxy.sourceSide.schema, &issued)
 		return err
 	}); err != nil || len(keys) == countRows(&issued) {
 		return err

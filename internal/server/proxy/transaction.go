@@ -68,6 +68,8 @@ type transaction struct {
 	deadlockVictim *serverConnection
 	// heldTables had held rows when the source's snapshot was taken.
 	heldTables []string
+	// bypassesTotal means that a migration has waited for the transaction. See awaitAllShards.
+	bypassesTotal bool
 
 	portals map[string]portal
 	unnamed portal

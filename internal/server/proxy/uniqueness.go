@@ -67,14 +67,17 @@ func (s *session) requireUniqueValues(found *subject, chosen destination) error 
 			return err
 		}
 	}
-	if err := s.awaitTotal(anyRow); err != nil {
-		return err
-	}
 	if chosen.side.isSource() {
+		if err := s.awaitTotal(anyRow); err != nil {
+			return err
+		}
 		// Its own index now has every shard's rows. The statement follows on this connection, and if a handoff
 		// prevents that, it takes its locks again.
 		s.server.part.hasState = hadState || chosen.awaitsTotal
 		return nil
+	}
+	if err := s.awaitAllShards(anyRow); err != nil {
+		return err
 	}
 	for index := range written {
 		shards, err := s.findValueShards(&written[index], rights[index])
@@ -105,10 +108,10 @@ func (s *session) findValueShards(lookup *route.RowLookup, rights tableRights) (
 		return nil, nil
 	}
 	if lookup.DependsOnSession() {
-		shards, _, err = s.queryShards(destination{side: s.proxy.sourceSide}, lookup)
+		shards, _, err = s.queryAllShards(lookup)
 		return shards, err
 	}
-	return s.queryShardsAsProxy(lookup)
+	return s.queryAllShardsAsProxy(lookup)
 }
 
 // newDuplicateError returns the server's own error if the statement certainly inserts the value.

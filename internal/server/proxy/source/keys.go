@@ -21,7 +21,7 @@ func (s *Source) SampleKeys(lookup route.RowLookup) (keys []string, err error) {
 	for i, values := range lookup.Values {
 		lookup.Values[i] = values[:min(len(values), maxSampledValueCount)]
 	}
-	texts, err := s.queryKeys(&lookup, "100ms")
+	texts, err := s.queryKeys(s.options.Group.Schema, &lookup, "100ms")
 	for _, text := range texts {
 		if key, isValid := s.Catalog.GetRouting().NormalizeKey(text); isValid {
 			keys = append(keys, key)
@@ -30,14 +30,14 @@ func (s *Source) SampleKeys(lookup route.RowLookup) (keys []string, err error) {
 	return keys, err
 }
 
-// FindKeys returns the shard keys of a lookup's rows in the total table. It uses tablesplit's role, so a client may learn
+// FindKeys returns the shard keys of a lookup's rows in the tables of schema. It uses tablesplit's role, so a client may learn
 // no more of its result than a constraint's check tells.
-func (s *Source) FindKeys(lookup *route.RowLookup) (texts []string, err error) {
-	return s.queryKeys(lookup, "0")
+func (s *Source) FindKeys(schema string, lookup *route.RowLookup) (texts []string, err error) {
+	return s.queryKeys(schema, lookup, "0")
 }
 
-func (s *Source) queryKeys(lookup *route.RowLookup, statementTimeout string) (texts []string, err error) {
-	query, arguments := lookup.BuildQuery(s.options.Group.Schema)
+func (s *Source) queryKeys(schema string, lookup *route.RowLookup, statementTimeout string) (texts []string, err error) {
+	query, arguments := lookup.BuildQuery(schema)
 	var encoded [][]byte
 	for _, argument := range arguments {
 		encoded = append(encoded, append([]byte{}, argument...))
