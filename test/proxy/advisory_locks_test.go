@@ -2,7 +2,10 @@ package proxy
 
 import (
 	"strings"
+	"syscall"
 	"time"
+
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
 )
 
 const (
@@ -10,8 +13,10 @@ const (
 		WHERE usename = 'application' AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory') => t`
 	hasLockWaiter = `SELECT EXISTS (SELECT FROM pg_stat_activity
 		WHERE usename = 'application' AND wait_event_type = 'Lock')`
-	setBalance  = "UPDATE accounts SET balance = 777 WHERE id = {a}"
-	lockAccount = "SELECT balance = 777 FROM accounts WHERE id = {a} FOR UPDATE"
+	hasNoTransaction  = "SELECT count(*) = 0 FROM pg_stat_activity WHERE usename = 'application' AND state <> 'idle'"
+	countLockedEvents = "SELECT count(*) FROM events WHERE account_id = {a} AND amount = 777"
+	setBalance        = "UPDATE accounts SET balance = 777 WHERE id = {a}"
+	lockAccount       = "SELECT balance = 777 FROM accounts WHERE id = {a} FOR UPDATE"
 )
 
 // waitUntil repeats sql until it returns true.
@@ -80,7 +85,7 @@ func (c *freightCluster) testLostAdvisoryLocks(other, _ sqlClient) {
 			if holder.receive(result) == "" {
 				other.Fatalf("%q committed without its lock, with isExtended %t", steps, isExtended)
 			}
-			shards.waitUntil("SELECT count(*) = 0 FROM pg_stat_activity WHERE usename = 'application' AND state <> 'idle'")
+			shards.waitUntil(hasNoTransaction)
 			other.run(lockAccount+" => f", "SELECT count(*) FROM shipments WHERE id = 777 AND account_id = {a} => 0")
 		}
 	}
@@ -92,6 +97,48 @@ func (c *freightCluster) testLostAdvisoryLocks(other, _ sqlClient) {
 	if _, err := holder.PgConn().ReceiveMessage(other.Context()); err == nil || !strings.Contains(err.Error(), "57P01") {
 		other.Fatalf("the session ended with %v, expected 57P01", err)
 	}
+}
+
+// startBlockedCommit leaves a COMMIT under an advisory lock waiting on a shard, for a row lock of blocker's transaction.
+// The returned client is on that shard's server.
+func (c *freightCluster) startBlockedCommit(holder, blocker sqlClient) (shards sqlClient, result <-chan string) {
+	shards = c.connectClient(blocker, c.shards.GetURL("postgres"))
+	blocker.run("BEGIN", "SELECT FROM shipments WHERE id = {a} AND account_id = {a} FOR UPDATE")
+	holder.run("BEGIN", "SET CONSTRAINTS ALL DEFERRED", "SELECT pg_advisory_xact_lock(4)",
+		"INSERT INTO events (shipment_id, account_id, amount) VALUES ({a}, {a}, 777)")
+	result = holder.runInBackground("COMMIT", false)
+	shards.waitUntil(hasLockWaiter)
+	return shards, result
+}
+
+func (c *freightCluster) testLostLockDuringCommit(holder, other sqlClient) {
+	shards, result := c.startBlockedCommit(holder, other)
+	c.connectClient(other, c.source.GetURL("source")).run(terminateLockHolder)
+	if holder.receive(result) == "" {
+		other.Fatal("the COMMIT succeeded before the check of its foreign key")
+	}
+	shards.waitUntil("SELECT NOT (" + hasLockWaiter + ")")
+	other.run("COMMIT", countLockedEvents+" => 0")
+}
+
+// Once the last count is 0, remove the known issue.
+func (c *freightCluster) testLostLockOfPausedProxy(holder, other sqlClient) {
+	shards, result := c.startBlockedCommit(holder, other)
+	nodes, proxyName := c.openNodes(), c.settings.ListNodes(config.RoleProxy)[0].Name
+	if err := nodes.SignalNode(proxyName, syscall.SIGSTOP); err != nil {
+		other.Fatal(err)
+	}
+	defer func() {
+		if err := nodes.SignalNode(proxyName, syscall.SIGCONT); err != nil {
+			other.Fatal(err)
+		}
+		holder.receive(result)
+	}()
+	nodes.WaitUntilPaused(proxyName)
+	c.connectClient(other, c.source.GetURL("source")).run(terminateLockHolder)
+	other.run("SELECT pg_try_advisory_xact_lock(4) => t", countLockedEvents+" => 0", "COMMIT")
+	shards.waitUntil(hasNoTransaction)
+	other.run(countLockedEvents+" => 1", "DELETE FROM events WHERE account_id = {a} AND amount = 777")
 }
 
 func testWritesUnderAdvisoryLocks(holder, other sqlClient) {

@@ -20,6 +20,7 @@ import (
 const sidesSchema = `ALTER TABLE accounts ADD name text UNIQUE;
 	UPDATE accounts SET name = 'old' || id;
 	ALTER TABLE events ADD created timestamptz DEFAULT CURRENT_TIMESTAMP;
+	ALTER TABLE events ALTER CONSTRAINT events_shipment_id_fkey DEFERRABLE;
 	CREATE VIEW versions AS SELECT id, xmin::text AS version FROM shipments;
 	CREATE TABLE secrets (id bigserial PRIMARY KEY, account_id int8 NOT NULL);
 	INSERT INTO secrets SELECT id, id FROM accounts;
@@ -165,6 +166,8 @@ func TestTransactionsOnDifferentSides(t *testing.T) {
 		third.run("COMMIT")
 	})
 	runCase("no shard commits after the source has lost an advisory lock", c.testLostAdvisoryLocks)
+	runCase("a commit that waits is canceled when its advisory lock is lost", c.testLostLockDuringCommit)
+	runCase("known bug: a paused proxy's commit outlasts its advisory lock", c.testLostLockOfPausedProxy)
 	runCase("a write under an advisory lock commits and keeps the lock", testWritesUnderAdvisoryLocks)
 	runCase("a listener learns that it may have missed notifications", func(listener, writer sqlClient) {
 		listener.run("LISTEN events")

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"context"
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
@@ -8,6 +9,16 @@ import (
 
 // Advisory locks are on the source, and end with their backend, while the writes that they protect can be on a shard. So
 // the loss of any of its connections ends a session, and a commit on a shard follows a round trip to the locks' backend.
+
+// failWithConnection ends the session with err after lost has ended. It cancels a statement on another connection, since
+// a COMMIT that waits in a deferred check would still succeed after the proxy has disconnected.
+func (s *session) failWithConnection(lost *serverConnection, err error) {
+	if running := s.server; s.failure == nil && running != nil && running != lost && running.requests.getLength() > 0 {
+		// No other session gets that connection. If the request fails, the statement runs to its end.
+		go func() { _ = running.upstream.Host.SendCancel(context.Background(), running.upstream.CancelKey) }()
+	}
+	s.fail(err)
+}
 
 // holdsSessionLock reports whether the session had an advisory lock at the end of its last transaction.
 func (s *session) holdsSessionLock() bool {

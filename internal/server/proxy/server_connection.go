@@ -141,7 +141,8 @@ func (c *serverConnection) run() {
 	}
 	c.socket.Interrupt()
 	if owner := c.lockOwner(); owner != nil {
-		owner.fail(pgwire.NewError(pgwire.ConnectionFailure, "the proxy lost its connection to the server: %v", err))
+		owner.failWithConnection(c,
+			pgwire.NewError(pgwire.ConnectionFailure, "the proxy lost its connection to the server: %v", err))
 		owner.mutex.Unlock()
 	}
 	c.socket.Close()
@@ -178,7 +179,7 @@ func (c *serverConnection) processReplies() (isServerWaiting bool, err error) {
 		default:
 			defer owner.mutex.Unlock()
 			if err = c.discardReplies(); pgwire.GetCode(err) != "" {
-				owner.fail(err)
+				owner.failWithConnection(c, err)
 			}
 			return false, err
 		}
