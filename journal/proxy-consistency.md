@@ -60,7 +60,31 @@ held back its reads.
 | The committing proxy sets a flag that the others poll | Useless to a proxy that cannot reach the flag |
 | No acknowledgement until every shard has the commit | Chosen, and it removes the proxy's own flag. The check before the write makes the wait rare |
 
-Until the acknowledgement, a reader can see the new row on the source and then the old one on a shard.
+Until the acknowledgement, a reader could still see the new row on the source and then the old one on a shard. I had thought
+that this needs a stopped stream. A model that checked histories found it in 10 of about 1,000 joins on healthy nodes.
+
+| Option | Verdict |
+|---|---|
+| A read on the source waits until the shards have what it saw | Misses a join on one shard after a join on another |
+| Each join asks the source | Fails while the source or a splitter is down, although nothing has changed |
+| A session remembers what it has read | An application's pool uses several sessions and proxies |
+| The writer holds a lock on each shard until it has the change | The lock ends with a killed proxy, while the stream is still behind |
+| The writer advances a sequence on each shards' database before it commits, and readers compare that with a version that they have confirmed | Chosen. It is durable and needs no cleanup, and it replaces the comparison of incarnations |
+
+A reader's comparison holds for 0.1 s, which the writer waits out. So a busy proxy reads the sequence 20 times a second per
+database, and no statement gets a further query. An idle proxy's first write takes one more round trip. A statement without
+`BEGIN` is committed by a separate `Sync`, so that the sequence advances while the writer holds its table lock: that lock is
+how a reader knows that the version is not final.
+
+Only the proxy's own commits are announced. A write without the proxy, or a `COMMIT` inside a procedure, reaches the shards
+asynchronously, as before.
+
+I expected a deadlock in which the stream waits for a foreign key's lock on the changed row, and its holder for the stream.
+Two tests could not produce it, with a unique and with an identity column: a shard's copy has a plain index for the first.
+
+## Advisory locks
+
+[A lost advisory lock](bugs/commit-outlasts-advisory-lock.md) has the fix, and the case that remains.
 
 ## `now()`, `xmin` and `currval`
 
@@ -99,7 +123,7 @@ A later test restored the source from before the cutover, and promoted a lagging
 | Fault | Cause | Fix |
 |---|---|---|
 | A proxy that started without the controllers wrote to the restored source, and lost 98 of 98 writes | It took the empty controller state for "no handoff yet" | It asks the shards. A file on the proxy's disk would fail for a new proxy, and refusing outright would stop a plain pooler |
-| Reads across shards returned the restored rows | R26's wait took the list of cut-over shards from the source itself, which had none | The wait gets the proxy's epochs. It is repeated on a connection that is younger than it |
+| Reads across shards returned the restored rows | R26's wait took the list of cut-over shards from the source itself, which had none | The wait gets the proxy's epochs. It is repeated on a connection that is younger than it, which a test checks with a read that is queued for a pool of one connection |
 | A promoted shard served an old reference row for up to 3.6 s | Nothing compared its cursor with the source | The first join or write on each connection compares the server's incarnation, and waits for the stream after a change. A wait per connection would fail joins whenever the pool grows while a splitter is down. I first covered only statements that name a reference table, and missed triggers, foreign keys and policies |
 
 ## Reads during a migration: not fixed
@@ -115,4 +139,4 @@ That removes the serial part that grew with the shard count. I have no time from
 
 Removing the wait needs streams that accept both schemas. A sink refuses a column that the schema lacks, because streamed
 rows would get its present default, and a shard's reader refuses it too. Confirming a lookup's miss on every shard would help
-only lookups.
+only lookups. That is done only [where the wait would deadlock](bugs/migration-waits-for-waiting-transaction.md).
