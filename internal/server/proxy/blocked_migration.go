@@ -103,12 +103,15 @@ func (s *session) queryAllShards(lookup *route.RowLookup) (shards []int, rowCoun
 	return shards, 0, nil
 }
 
-// queryAllShardsAsProxy is queryAllShards with the rights of queryShardsAsProxy.
+// queryAllShardsAsProxy is queryAllShards with the rights of queryShardsAsProxy. It may leave out the bound side.
 func (s *session) queryAllShardsAsProxy(lookup *route.RowLookup) (shards []int, _ error) {
 	if !s.routing.transaction.bypassesTotal {
 		return s.queryShardsAsProxy(s.proxy.sourceSide, lookup)
 	}
 	for _, writeSide := range s.listWriteSides() {
+		if writeSide.side == s.routing.transaction.bound {
+			continue // The query would queue behind the migration, and the statement itself sees these rows.
+		}
 		located, err := s.queryShardsAsProxy(writeSide.side, lookup)
 		if err != nil {
 			return nil, err
