@@ -11,9 +11,12 @@ import (
 const (
 	terminateLockHolder = `SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
 		WHERE usename = 'application' AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory') => t`
-	hasLockWaiter = `SELECT EXISTS (SELECT FROM pg_stat_activity
-		WHERE usename = 'application' AND wait_event_type = 'Lock')`
-	hasNoTransaction  = "SELECT count(*) = 0 FROM pg_stat_activity WHERE usename = 'application' AND state <> 'idle'"
+	hasLockWaiter = `SELECT EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+		WHERE usename = 'application' AND NOT granted)`
+	hasNoTransaction = "SELECT count(*) = 0 FROM pg_stat_activity WHERE usename = 'application' AND state <> 'idle'"
+	// A client gets the reply to its COMMIT before the proxy ends the part on the source.
+	hasNoAdvisoryLock = `SELECT NOT EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+		WHERE usename = 'application' AND locktype = 'advisory')`
 	countLockedEvents = "SELECT count(*) FROM events WHERE account_id = {a} AND amount = 777"
 	setBalance        = "UPDATE accounts SET balance = 777 WHERE id = {a}"
 	lockAccount       = "SELECT balance = 777 FROM accounts WHERE id = {a} FOR UPDATE"
@@ -53,6 +56,7 @@ func (c *freightCluster) connectClient(parent sqlClient, address string) sqlClie
 
 func (c *freightCluster) testLostAdvisoryLocks(other, _ sqlClient) {
 	source, shards := c.connectClient(other, c.source.GetURL("source")), c.connectClient(other, c.shards.GetURL("postgres"))
+	source.waitUntil(hasNoAdvisoryLock)
 	for _, steps := range [][]string{
 		{"BEGIN", "SELECT pg_advisory_xact_lock(4)", setBalance},
 		{"BEGIN", setBalance, "SELECT pg_advisory_lock(4)", "SELECT FROM accounts WHERE id = {b}"},
@@ -103,6 +107,7 @@ func (c *freightCluster) testLostAdvisoryLocks(other, _ sqlClient) {
 // The returned client is on that shard's server.
 func (c *freightCluster) startBlockedCommit(holder, blocker sqlClient) (shards sqlClient, result <-chan string) {
 	shards = c.connectClient(blocker, c.shards.GetURL("postgres"))
+	c.connectClient(blocker, c.source.GetURL("source")).waitUntil(hasNoAdvisoryLock)
 	blocker.run("BEGIN", "SELECT FROM shipments WHERE id = {a} AND account_id = {a} FOR UPDATE")
 	holder.run("BEGIN", "SET CONSTRAINTS ALL DEFERRED", "SELECT pg_advisory_xact_lock(4)",
 		"INSERT INTO events (shipment_id, account_id, amount) VALUES ({a}, {a}, 777)")

@@ -10,7 +10,31 @@ const (
 	updateRate = "UPDATE carriers SET rate = %d"
 )
 
-// testUnacknowledgedReferences stops the stream of account {a} between a reference table's write and its commit.
+// pauseBeforeCommit pauses the stream of account {a} after the proxy has sent write's statement to the source.
+func (c *freightCluster) pauseBeforeCommit(source sqlClient, write func() <-chan string) <-chan string {
+	source.run("BEGIN", "LOCK carriers IN SHARE MODE")
+	result := write()
+	source.waitUntil("SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'carriers'::regclass AND NOT granted)")
+	c.runCommand("pause", "shard/1")
+	source.run("COMMIT")
+	return result
+}
+
+// Once the join or the insert waits, remove its known issue.
+func (c *freightCluster) testUnannouncedReferences(writer, reader sqlClient) {
+	source := c.connectClient(reader, c.source.GetURL("source"))
+	id := source.query("SELECT max(id) + 100 FROM carriers")
+	reader.run(joinRate + "{a} => 0")
+	result := c.pauseBeforeCommit(source, func() <-chan string {
+		return writer.runInBackground("DO $$ BEGIN INSERT INTO carriers VALUES ("+id+", 1); COMMIT; END $$", false)
+	})
+	reader.waitUntil("SELECT max(rate) = 1 FROM carriers")
+	reader.run(joinRate+"{a} => 0", "INSERT INTO shipments (account_id, carrier_id) VALUES ({a}, "+id+") => 23503")
+	c.runCommand("resume", "shard/1")
+	writer.requireResult(result, "")
+	writer.run(fmt.Sprintf(updateRate, 0))
+}
+
 func (c *freightCluster) testUnacknowledgedReferences(writer, reader sqlClient) {
 	source := c.connectClient(reader, c.source.GetURL("source"))
 	rate, copiedID := 0, source.query("SELECT max(id) + 100 FROM carriers")
@@ -34,13 +58,9 @@ func (c *freightCluster) testUnacknowledgedReferences(writer, reader sqlClient) 
 	} {
 		reader.run(fmt.Sprint(joinRate, "{a} => ", rate))
 		rate++
-		source.run("BEGIN", "LOCK carriers IN SHARE MODE")
-		result := write()
-		source.waitUntil("SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'carriers'::regclass AND NOT granted)")
-		c.runCommand("pause", "shard/1")
-		source.run("COMMIT")
+		result := c.pauseBeforeCommit(source, write)
 		reader.waitUntil(fmt.Sprintf("SELECT max(rate) = %d FROM carriers", rate))
-		reader.run(fmt.Sprint(joinRate, "{b} => ", rate), "SELECT count(*) FROM accounts WHERE id = {a} => 1")
+		reader.run(fmt.Sprint(joinRate, "{b} => ", rate), "UPDATE accounts SET balance = 0 WHERE id = {a} => UPDATE 1")
 		reader.requireWait(joinRate + "{a}")
 		c.runCommand("resume", "shard/1")
 		writer.requireResult(result, "")

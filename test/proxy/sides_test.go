@@ -182,6 +182,7 @@ func TestTransactionsOnDifferentSides(t *testing.T) {
 		}
 	})
 	runCase("no proxy joins an old reference row once the new one is visible", c.testUnacknowledgedReferences)
+	runCase("known bug: a shard joins an old reference row after a COMMIT in a routine", c.testUnannouncedReferences)
 	runCase("a transaction that blocks a migration does not wait for the streams", c.testJoinBesideMigration)
 	runCase("a transaction that blocks a migration looks up rows on the write sides", c.testLookupsBesideMigration)
 	c.restartProxies("pool_size: 1")

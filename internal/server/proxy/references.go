@@ -3,7 +3,6 @@ package proxy
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,17 +24,20 @@ import (
 //     database then has the commit of each writer that has advanced it so far.
 //  3. A statement runs at once within referenceLeaseDuration of a read that has returned the confirmed version. After a
 //     read of another version it waits for the streams.
+//
+// A write that reads no reference table would so depend on the streams for its foreign keys alone. It waits only after a
+// restart, and so sees each commit that has been acknowledged.
 
 // referenceLeaseDuration delays each commit of a reference table. A busy proxy reads a version twice in that time.
 const referenceLeaseDuration = 100 * time.Millisecond
 
 // referenceState is what the proxy knows of the reference tables in a shards' database.
 type referenceState struct {
-	// checks reads the version, and reports whether it is confirmedVersion.
-	checks           *source.SharedWait[bool]
+	// checks reads the version, and returns the greatest use that needs no catch-up.
+	checks           *source.SharedWait[referenceUse]
 	catchUps         *source.SharedWait[*heldTables]
-	confirmedVersion atomic.Pointer[string]
-	// leaseStart is when the last check with the result true began. isRenewing means that hasLease has started another.
+	confirmedVersion atomic.Pointer[source.ReferenceVersion]
+	// leaseStart is when the last read of confirmedVersion began. isRenewing means that hasLease has started another.
 	leaseStart atomic.Pointer[time.Time]
 	isRenewing atomic.Bool
 }
@@ -46,19 +48,23 @@ func (p *Proxy) initializeReferenceState(d *database) {
 	for _, member := range d.sides {
 		shards = append(shards, member.shard)
 	}
-	state.checks = source.NewSharedWait(func() (isConfirmed bool, err error) {
+	state.checks = source.NewSharedWait(func() (referenceUse, error) {
 		defer state.isRenewing.Store(false)
 		startTime := time.Now()
 		version, err := d.catalog.ReadReferenceVersion(metadata)
 		if err != nil {
-			return false, err
+			return 0, err
 		}
-		if confirmed := state.confirmedVersion.Load(); confirmed == nil || *confirmed != version {
-			state.catchUps.Start()
-			return false, nil
+		confirmed := state.confirmedVersion.Load()
+		if confirmed != nil && *confirmed == version {
+			state.leaseStart.Store(&startTime)
+			return readsReferences, nil
 		}
-		state.leaseStart.Store(&startTime)
-		return true, nil
+		state.catchUps.Start()
+		if confirmed != nil && confirmed.Incarnation == version.Incarnation {
+			return checksReferences, nil
+		}
+		return 0, nil
 	})
 	state.catchUps = source.NewSharedWait(func() (*heldTables, error) {
 		return nil, p.retryCatchUp(func(ctx context.Context, epochs []uint32) error {
@@ -70,10 +76,14 @@ func (p *Proxy) initializeReferenceState(d *database) {
 			if err != nil {
 				return err
 			}
-			if err = p.options.Streams.AwaitReferences(ctx, epochs, shards); err == nil && !hasWriter {
-				state.confirmedVersion.Store(&version)
+			if err := p.options.Streams.AwaitReferences(ctx, epochs, shards); err != nil {
+				return err
 			}
-			return err
+			if hasWriter {
+				version.CommitCount = -1 // Only the incarnation is confirmed.
+			}
+			state.confirmedVersion.Store(&version)
+			return nil
 		})
 	})
 }
@@ -107,8 +117,8 @@ func (p *Proxy) confirmReferencesEarly(ctx context.Context) {
 type referenceUse uint8
 
 const (
-	// mayReadReferences applies to a write, which has triggers and foreign keys, and to a transaction's snapshot.
-	mayReadReferences referenceUse = iota + 1
+	// checksReferences needs the commits that have been acknowledged, and readsReferences all that are visible.
+	checksReferences referenceUse = iota + 1
 	readsReferences
 )
 
@@ -117,34 +127,33 @@ func (s *session) findReferenceUse(plan *route.Plan) referenceUse {
 	switch {
 	case len(s.proxy.options.Group.ReferenceTables) == 0:
 		return 0
-	case plan.Has(route.ReadsReference):
+	case s.hasSnapshotIsolation() && plan.Has(route.ReadsShard) && s.routing.transaction.bound == nil:
+		// The statement's snapshot serves the later ones, which no wait could change.
 		return readsReferences
-	case plan.Has(route.WritesShard) || plan.Has(route.ReadsShard) && s.hasSnapshotIsolation():
-		return mayReadReferences
+	case plan.Has(route.ReadsReference) && !s.hasSnapshotIsolation():
+		return readsReferences
+	case plan.Has(route.ReadsReference | route.WritesShard):
+		return checksReferences
 	default:
 		return 0
 	}
 }
 
-// confirmReferences returns once the database of the session's server connection has each change of a reference table
-// that a proxy had committed before the call. A lease may be older than a restart, and so serves no new connection.
+// confirmReferences returns once the database of the session's server connection has the commits that use needs. A lease
+// may be older than a restart, and so serves no new connection.
 func (s *session) confirmReferences(use referenceUse) error {
 	server := s.server
 	state := &server.database.references
-	if use == 0 || server.hasCurrentReferences && state.hasLease() {
+	if use == 0 || server.hasCurrentReferences && (use == checksReferences || state.hasLease()) {
 		return nil
 	}
-	var isConfirmed bool
+	var confirmedUse referenceUse
 	err := s.runOwnQuery(func() (err error) {
-		isConfirmed, _, err = state.checks.Await(nil)
+		confirmedUse, _, err = state.checks.Await(nil)
 		return err
 	})
-	if err == nil && !isConfirmed {
+	if err == nil && confirmedUse < use {
 		_, err = s.awaitStreams(state.catchUps)
-	}
-	if errors.Is(err, errBlocksMigration) && use != readsReferences {
-		// One server would also run the statement before the migration, which waits for this transaction.
-		return nil
 	}
 	server.hasCurrentReferences = server.hasCurrentReferences || err == nil
 	return err
@@ -165,9 +174,9 @@ func (s *session) announceReferenceChange() error {
 	if err != nil || !ownership.IsDivided {
 		return err
 	}
-	// A migration that changes no row must not make the shards' writes wait for the streams, which it stops.
+	// A migration that changes no row must not make the shards' joins wait for the streams, which it stops.
 	p, isMigration := s.proxy, s.routing.hasChangedDefinition
-	err = s.runUnlocked(func() error {
+	advanceVersions := func(context.Context, []uint32) error {
 		if hasWriter, err := p.source.HasReferenceWriter(!isMigration); !hasWriter {
 			return err
 		}
@@ -179,7 +188,8 @@ func (s *session) announceReferenceChange() error {
 		}
 		defer time.Sleep(referenceLeaseDuration)
 		return group.Wait()
-	})
+	}
+	err = s.runUnlocked(func() error { return p.retryCatchUp(advanceVersions) })
 	if err == nil || s.failure != nil {
 		return err
 	}

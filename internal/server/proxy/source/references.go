@@ -32,11 +32,21 @@ func (s *Source) HasReferenceWriter(includesDDL bool) (bool, error) {
 	return queryValue[bool](s, hasWriterQuery, group.Schema, group.ReferenceTables, modes)
 }
 
-// ReadReferenceVersion returns a text that changes with each restart or restore, and with AdvanceReferenceVersion.
-// metadata is a shard's quoted schema.
-func (d *ShardDatabase) ReadReferenceVersion(metadata string) (string, error) {
-	query := "SELECT concat(" + metadata + ".get_incarnation(), ' ', pg_sequence_last_value(to_regclass($1)))"
-	return queryValue[string](d.Source, query, metadata+commitCountName)
+// ReferenceVersion changes when a database's reference tables may have become outdated.
+type ReferenceVersion struct {
+	// Incarnation changes with each restart or restore, and CommitCount with AdvanceReferenceVersion.
+	Incarnation string
+	CommitCount int64
+}
+
+// ReadReferenceVersion takes a shard's quoted metadata schema.
+func (d *ShardDatabase) ReadReferenceVersion(metadata string) (ReferenceVersion, error) {
+	query := "SELECT " + metadata + ".get_incarnation(), coalesce(pg_sequence_last_value(to_regclass($1)), 0)"
+	versions, err := queryRows[ReferenceVersion](d.Source, query, metadata+commitCountName)
+	if err != nil {
+		return ReferenceVersion{}, err
+	}
+	return versions[0], nil
 }
 
 // AdvanceReferenceVersion changes the result of ReadReferenceVersion for the same metadata.
