@@ -72,12 +72,14 @@ that this needs a stopped stream. A model that checked histories found it in 10 
 | The writer advances a sequence on each shards' database before it commits, and readers compare that with a version that they have confirmed | Chosen. It is durable and needs no cleanup, and it replaces the comparison of incarnations |
 
 A reader's comparison holds for 0.1 s, which the writer waits out. So a busy proxy reads the sequence 20 times a second per
-database, and no statement gets a further query. An idle proxy's first write takes one more round trip. A statement without
+database, and no statement gets a further query. An idle proxy's first join takes one more round trip. A statement without
 `BEGIN` is committed by a separate `Sync`, so that the sequence advances while the writer holds its table lock: that lock is
 how a reader knows that the version is not final.
 
-Only the proxy's own commits are announced. A write without the proxy, or a `COMMIT` inside a procedure, reaches the shards
-asynchronously, as before.
+I first made every write on a shard wait too, for its foreign keys. One client's keyed updates in 4 s, from one run each on
+overloaded cores, fell from 6,692 to 1,815 beside a loop of reference writes, from 9,899 to 136 beside an open one, and from
+8,786 to 1 with the splitters paused as well. So only statements that read a reference table wait, also through a trigger or
+a policy. [Three cases remain](bugs/old-reference-row-before-acknowledgement.md).
 
 I expected a deadlock in which the stream waits for a foreign key's lock on the changed row, and its holder for the stream.
 Two tests could not produce it, with a unique and with an identity column: a shard's copy has a plain index for the first.

@@ -15,7 +15,7 @@
 ## Not fixed
 
 The lock can still end between that round trip and the shard's commit record. That is the duration of a `COMMIT`, or of a
-pause of the proxy.
+pause of the proxy. A proxy that is killed during a `COMMIT` releases the lock in the same way.
 
 | Attempt or option | Result |
 |---|---|

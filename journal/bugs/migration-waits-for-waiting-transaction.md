@@ -12,3 +12,10 @@
   queries, and add to the load that causes the lag.
 - **Test:** `go test ./test/proxy -run DifferentSides/migration`.
 - **Cost:** At most one read of `pg_locks` at a time per proxy and database, while such a wait lasts.
+
+## Not fixed
+
+The same model then closed the cycle through the source. One transaction holds an advisory lock and reads across shards. A
+second has written on a shard and waits for that lock, and the migration waits for the second. The fix above misses it,
+because the first holds no shard, and it lasts until `wait_timeout`. The deadlock detector's graph would need an edge from
+each wait for a stream to the migration's backends. That is not built, and the case has no test.
