@@ -69,7 +69,7 @@ func (p *Proxy) initializeReferenceState(d *database) {
 	state.catchUps = source.NewSharedWait(func() (*heldTables, error) {
 		return nil, p.retryCatchUp(func(ctx context.Context, epochs []uint32) error {
 			version, err := d.catalog.ReadReferenceVersion(metadata)
-			if err != nil {
+			if confirmed := state.confirmedVersion.Load(); err != nil || confirmed != nil && *confirmed == version {
 				return err
 			}
 			hasWriter, err := p.source.HasReferenceWriter(true)
