@@ -139,7 +139,9 @@ func (s *session) releaseServer() {
 	}
 	s.server = nil
 	server.owner.Store(nil)
-	server.database.pool.Release(server.slot, s.state.sequences.mayExist)
+	// A session gets its reserved slot for any shard, so reservations would spread every shard over every connection.
+	d := server.database
+	d.pool.Release(server.slot, s.state.sequences.mayExist && len(d.sides) <= d.maxSchemaCount)
 }
 
 // abandonServer gives up a connection with an open transaction or with the session's state. The slot stays taken until

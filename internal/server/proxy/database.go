@@ -49,6 +49,8 @@ type database struct {
 	shardShare float64
 	// spareCount belongs to openSpareConnections, which gives the sides their connections in turn.
 	spareCount int
+	// maxSchemaCount is how many of sides one connection should serve. The source has no sides, and 0.
+	maxSchemaCount int
 	// lastSequenceRead is when a session was last pinned for currval or lastval.
 	lastSequenceRead atomic.Pointer[time.Time]
 
@@ -56,13 +58,13 @@ type database struct {
 	connections map[*serverConnection]bool
 }
 
-func newDatabase(name string, hosts *pgconn.Config, limits config.Proxy, metrics *counters) *database {
+func newDatabase(name string, hosts *pgconn.Config, limits config.Proxy, maxSchemaCount int, metrics *counters) *database {
 	return &database{
-		name: name, server: upstream.NewServer(hosts), limits: limits, metrics: metrics,
+		name: name, server: upstream.NewServer(hosts), limits: limits, metrics: metrics, maxSchemaCount: maxSchemaCount,
 		connections: map[*serverConnection]bool{},
 		pool: pool.New[*serverConnection](pool.Options{
 			Size: limits.PoolSize, MaxWaiterCount: limits.MaxWaitingClients, WaitTimeout: limits.WaitTimeout,
-			IdleSweepCount: idleSweepCount,
+			IdleSweepCount: idleSweepCount, MaxAffinityCount: maxSchemaCount,
 		}),
 	}
 }

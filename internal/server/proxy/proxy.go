@@ -123,7 +123,7 @@ func New(options Options) (*Proxy, error) {
 	}
 	p.lifetime, p.endLifetime = context.WithCancel(context.Background())
 	database := options.Source.ConnConfig
-	p.database = newDatabase(cmp.Or(database.Database, database.User), &database.Config, options.Limits, &p.metrics)
+	p.database = newDatabase(cmp.Or(database.Database, database.User), &database.Config, options.Limits, 0, &p.metrics)
 	var err error
 	p.source, err = source.Open(source.Options{
 		Database: options.Source, MetadataSchema: options.MetadataSchema, Group: options.Group,

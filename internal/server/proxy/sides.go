@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
@@ -92,7 +93,8 @@ func (p *Proxy) openSides() error {
 		d := opened[location.Database]
 		if d == nil {
 			settings := location.Database.ConnConfig
-			d = newDatabase(cmp.Or(settings.Database, settings.User), &settings.Config, options.Limits, &p.metrics)
+			d = newDatabase(cmp.Or(settings.Database, settings.User), &settings.Config, options.Limits,
+				conn.ComputeMaxSchemaCount(len(options.Group.ShardKeys)), &p.metrics)
 			d.index, d.address = len(p.databases), getServerAddress(location.Database)
 			d.siblingCount = serverCounts[d.address]
 			d.shardShare = float64(len(schemas[location.Database])) / float64(len(options.Shards))

@@ -43,6 +43,13 @@ const (
 	cancelDelay = 200 * time.Millisecond
 )
 
+// ComputeMaxSchemaCount returns how many shards of tableCount tables one session should serve. Each table costs the
+// session milliseconds at its first use, and cached plans, all of which it scans at each invalidation, as by ANALYZE.
+func ComputeMaxSchemaCount(tableCount int) int {
+	const tablesPerSession, minSchemaCount = 128, 4
+	return max(minSchemaCount, tablesPerSession/max(tableCount, 1))
+}
+
 type poolKey struct {
 	url  string
 	kind poolKind

@@ -125,7 +125,7 @@ func Open(name string, options Options) (*Store, error) {
 		Url: options.URL, StoreName: name, ConnectionLimit: connectionLimit, Logger: options.Logger,
 		Set: poolSet, Settings: map[string]string{"tablesplit.script_revision": strconv.Itoa(ScriptRevision)},
 		ApplicationName: s.Metadata, SessionSetup: s.buildSearchPathUpdate(),
-		MaxSinkSharerCount: computeMaxSinkSharerCount(group),
+		MaxSinkSharerCount: conn.ComputeMaxSchemaCount(len(group.Tables)),
 		// A restart ends all the old connections.
 		OnConnect:          s.Confirmation.Requested.Notify,
 		OnDefinitionChange: s.Binder.DropBinding,
@@ -142,16 +142,6 @@ func Open(name string, options Options) (*Store, error) {
 		options.Source.Peers.ShardStores[options.Log].Store(s)
 	}
 	return s, nil
-}
-
-// computeMaxSinkSharerCount bounds the tables for which one session keeps plans. Each costs every session that may serve
-// its store about a millisecond, and its memory.
-func computeMaxSinkSharerCount(group *schema.Group) int {
-	const tablesPerSession, minSharerCount = 128, 4
-	if !group.HasMembers() {
-		return 0
-	}
-	return max(minSharerCount, tablesPerSession/len(group.Tables))
 }
 
 // Close ends the store's workers and connections. No call may be in progress.

@@ -2,6 +2,7 @@
 package pool
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -59,6 +60,8 @@ type Options struct {
 	WaitTimeout    time.Duration
 	// IdleSweepCount is the number of calls of Sweep after which an unused connection is closed.
 	IdleSweepCount int
+	// A slot with MaxAffinityCount affinities gets another only if no connection can be added. 0 means no limit.
+	MaxAffinityCount int
 }
 
 // Pool shares Size slots between all keys. No waiter could use an idle slot, or create one.
@@ -111,9 +114,9 @@ func (p *Pool[C]) Acquire(key Key, preferredID uint64, waiter *Waiter[C]) (*Slot
 }
 
 // chooseIdle returns an index in idle, or -1. The slot that has been idle longest is the least likely to be preferred
-// by another session. A reserved one is taken only if no connection can be added.
+// by another session. One that is reserved, or at MaxAffinityCount, is taken only if no connection can be added.
 func (p *Pool[C]) chooseIdle(key Key, preferredID uint64, affinity int) int {
-	affineIndex, freeIndex, reservedIndex := -1, -1, -1
+	affineIndex, freeIndex, fullIndex, reservedIndex := -1, -1, -1, -1
 	for index, slot := range slices.Backward(p.idle) {
 		switch {
 		case slot.key != key:
@@ -123,6 +126,8 @@ func (p *Pool[C]) chooseIdle(key Key, preferredID uint64, affinity int) int {
 			reservedIndex = index
 		case affinity != 0 && slot.hasAffinity(affinity):
 			affineIndex = max(affineIndex, index)
+		case p.options.MaxAffinityCount > 0 && bits.OnesCount64(slot.affinities) >= p.options.MaxAffinityCount:
+			fullIndex = index
 		default:
 			freeIndex = index
 		}
@@ -131,6 +136,9 @@ func (p *Pool[C]) chooseIdle(key Key, preferredID uint64, affinity int) int {
 		return affineIndex
 	}
 	if freeIndex < 0 && (p.slotCount >= p.options.Size || !p.canGrow(key)) {
+		if fullIndex >= 0 {
+			return fullIndex
+		}
 		return reservedIndex
 	}
 	return freeIndex

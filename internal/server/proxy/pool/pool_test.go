@@ -79,6 +79,17 @@ func TestSlotKeepsEveryAffinityThatItHasServed(t *testing.T) {
 	}
 }
 
+func TestSlotExceedsMaxAffinityCountOnlyInAFullPool(t *testing.T) {
+	p := New[*connection](Options{Size: 2, MaxAffinityCount: 2})
+	for index, expectedID := range []uint64{1, 1, 2, 2, 1} {
+		slot, _ := p.Acquire(firstKey, 1, &Waiter[*connection]{Affinity: index + 1})
+		if slot == nil || slot.ID != expectedID {
+			t.Fatalf("affinity %d got the slot %+v, expected ID %d", index+1, slot, expectedID)
+		}
+		p.Release(slot, false)
+	}
+}
+
 func TestWaitersAreServedInOrder(t *testing.T) {
 	p := newPool(1)
 	slot := acquire(t, p, firstKey, 0)
