@@ -47,12 +47,22 @@ func (c *Cluster) SaveSequenceValuesContinuously(ctx context.Context) {
 	for wait.Sleep(ctx, sequenceInterval) {
 		for _, store := range stores {
 			storeContext, cancel := context.WithTimeout(ctx, sequenceInterval)
-			if err := store.confirmer.SaveSequenceValues(storeContext); err != nil && ctx.Err() == nil {
+			if err := store.saveIssuedSequenceValues(storeContext); err != nil && ctx.Err() == nil {
 				c.logger.Warn("cannot save the sequences' values", "store", store.base.Name, "error", err)
 			}
 			cancel()
 		}
 	}
+}
+
+// saveIssuedSequenceValues skips a shard that was never the write side. Finding its sequences reads each of its tables.
+func (s *logTable) saveIssuedSequenceValues(ctx context.Context) error {
+	if s.base.Options.Log >= 0 {
+		if state, err := s.PollState(ctx); err == nil && state.Shards[0].Epoch <= change.InitialEpoch {
+			return nil
+		}
+	}
+	return s.confirmer.SaveSequenceValues(ctx)
 }
 
 // collectDueGarbage runs CollectGarbage, for no tombstone unless schedule is due. Each tombstone has its own time,
@@ -103,7 +113,7 @@ func (c *Cluster) FindHeldRowsContinuously(ctx context.Context) {
 func (c *Cluster) SampleRatesContinuously(ctx context.Context) {
 	c.pollContinuously(ctx, 3*stats.RateInterval, func(ctx context.Context, sampled *table) (err error) {
 		if store := sampled.base; store == c.base.Total || store.HasLog() && store.Binder.MetadataBinding.Load() != nil {
-			_, err = sampled.GetStatistics(ctx)
+			err = sampled.SampleRates(ctx)
 		}
 		return err
 	})

@@ -20,16 +20,17 @@ const RateInterval = time.Second
 // statisticsSample is the last Statistics, with the counters from which its rates were computed.
 type statisticsSample struct {
 	change.Statistics
-	expiry               time.Time
+	expiry, sizeExpiry   time.Time
 	rateTime             time.Time
 	writeCount, walBytes int64
 }
 
 // statisticsQuery reads only the catalog and the server's counters, so it works before the store is installed.
+// Without $3 the sizes are NULL. They cost a system call for each file of each table and index.
 var statisticsQuery = `
 SELECT sum(CASE WHEN relkind = 'p' THEN 0 WHEN pg_stat_get_live_tuples(oid) > 0 THEN pg_stat_get_live_tuples(oid)
     ELSE greatest(reltuples, 0)::int8 END)::int8,
-  sum(pg_table_size(oid))::int8, sum(pg_total_relation_size(oid))::int8,
+  sum(pg_table_size(oid)) FILTER (WHERE $3)::int8, sum(pg_total_relation_size(oid)) FILTER (WHERE $3)::int8,
   sum(pg_stat_get_tuples_inserted(oid) + pg_stat_get_tuples_updated(oid) + pg_stat_get_tuples_deleted(oid))::int8,
   (pg_current_wal_lsn() - '0/0')::int8,
   coalesce((SELECT max(pg_current_wal_lsn() - restart_lsn)::int8 FROM pg_replication_slots WHERE database = current_database() AND starts_with(slot_name, $2)), 0),
@@ -48,13 +49,25 @@ type StatisticsSampler struct {
 	lastSample     statisticsSample
 }
 
-// GetStatistics implements change.Sink. The statistics of a store that owns no shard may be a second old.
+// GetStatistics implements change.Sink. The statistics of a store that owns no shard may be a second old, and
+// the sizes of a shard a further second for each other table of its group.
 func (r *StatisticsSampler) GetStatistics(ctx context.Context) (change.Statistics, error) {
+	return r.takeSample(ctx, true)
+}
+
+// SampleRates reads the counters from which the next GetStatistics computes its rates.
+func (r *StatisticsSampler) SampleRates(ctx context.Context) error {
+	_, err := r.takeSample(ctx, false)
+	return err
+}
+
+func (r *StatisticsSampler) takeSample(ctx context.Context, needsSizes bool) (change.Statistics, error) {
 	s := r.Store
 	r.mutex.Lock()
 	sample := r.lastSample
 	r.mutex.Unlock()
-	if time.Now().Before(sample.expiry) {
+	readsSizes := needsSizes && !time.Now().Before(sample.sizeExpiry)
+	if !readsSizes && time.Now().Before(sample.expiry) {
 		return sample.Statistics, nil
 	}
 	_, err := s.Binder.Bind(ctx, s.Pools.Sink, false)
@@ -69,8 +82,12 @@ func (r *StatisticsSampler) GetStatistics(ctx context.Context) (change.Statistic
 		tableNames = append(tableNames, pgtable.Quote(s.Options.SchemaName, member.Name))
 	}
 	// A session would plan one text again whenever it changes stores, because each has its own search_path.
-	batch.Queue(statisticsQuery+" -- "+s.Metadata, tableNames, s.FirstInDatabase.Metadata).Query(func(rows pgx.Rows) error {
-		_, err := pgx.ForEachRow(rows, []any{&sample.RowCount, &sample.RowBytes, &sample.DiskBytes, &writeCount, &walBytes, &sample.LogBytes, &sample.LogByteLimit}, func() error { return nil })
+	batch.Queue(statisticsQuery+" -- "+s.Metadata, tableNames, s.FirstInDatabase.Metadata, readsSizes).Query(func(rows pgx.Rows) error {
+		fields := []any{&sample.RowCount, nil, nil, &writeCount, &walBytes, &sample.LogBytes, &sample.LogByteLimit}
+		if readsSizes {
+			fields[1], fields[2] = &sample.RowBytes, &sample.DiskBytes
+		}
+		_, err := pgx.ForEachRow(rows, fields, func() error { return nil })
 		return err
 	})
 	if err == nil {
@@ -107,6 +124,12 @@ func (r *StatisticsSampler) GetStatistics(ctx context.Context) (change.Statistic
 			sample.LogBytesPerSecond = float64(max(0, walBytes-sample.walBytes)) / elapsed.Seconds()
 		}
 		sample.rateTime, sample.writeCount, sample.walBytes = now, writeCount, walBytes
+	}
+	if readsSizes {
+		sample.sizeExpiry = sample.expiry
+		if s.Options.Log >= 0 && len(tableNames) > 1 {
+			sample.sizeExpiry = now.Add(time.Duration(len(tableNames)) * RateInterval)
+		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

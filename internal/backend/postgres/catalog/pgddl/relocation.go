@@ -51,6 +51,10 @@ func readRelocation(ctx context.Context, connection *pgx.Conn, movedNames []qual
 // replaceSchemas gives schemaPlaceholder to each qualified name in text for which isMoved holds. It skips comments,
 // and the string constants that are neither dynamic SQL nor the name of a relation.
 func replaceSchemas(text string, isMoved func(qualifiedName) bool) string {
+	// Most texts have no other qualified name, and each comparison of a group has thousands to tokenize.
+	if strings.Count(text, ".") == strings.Count(text, schemaPlaceholder+".") {
+		return text
+	}
 	var result strings.Builder
 	var precedingTokens []string
 	copiedLength, isDynamic := 0, false
