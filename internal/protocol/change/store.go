@@ -42,6 +42,20 @@ type AtomicSink interface {
 	ApplyParts(ctx context.Context, part *Batch, readNextPart func() error) (BatchResult, error)
 }
 
+// PacedSink is a Sink whose batches can have a high fixed cost.
+type PacedSink interface {
+	// GetBatchDelay returns what a reader adds to its usual interval between batches, and the highest such delay.
+	GetBatchDelay() (current, limit time.Duration)
+}
+
+// GetBatchDelay is that method of a PacedSink, and returns zeros for any other sink.
+func GetBatchDelay(sink Sink) (current, limit time.Duration) {
+	if paced, isPaced := sink.(PacedSink); isPaced {
+		return paced.GetBatchDelay()
+	}
+	return 0, 0
+}
+
 // PolledSink is a Sink for which the end of its own log is costly to find.
 type PolledSink interface {
 	// PollState is GetState with a Head that may be old, and with any fence that has expired but is not yet aborted.

@@ -142,7 +142,8 @@ func precheckShard(
 	store := topology.GetStore(newOwner.Self)
 	// Each reply of the total table has every shard's state, so needless calls could themselves exceed catchUpTimeout.
 	if !newOwner.HasPassed(head) {
-		timeout := catchUpTimeout
+		_, batchDelay := change.GetBatchDelay(store) // A fence is sent without that delay.
+		timeout := catchUpTimeout + batchDelay
 		if request.isOverloaded {
 			timeout = 0
 		}

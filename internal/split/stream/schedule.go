@@ -82,7 +82,11 @@ func (f *follower) waitForBatch(ctx context.Context) bool {
 		f.reader.mutex.Lock()
 		level, dueAt, isConnected := f.urgency, f.dueAt, f.isConnected
 		f.reader.mutex.Unlock()
-		delay := f.computeDelay(batchIntervals[level], dueAt)
+		period := batchIntervals[level]
+		if addedDelay, _ := change.GetBatchDelay(f.target.Sink); period > 0 {
+			period = max(period, batchIntervals[urgencyNormal]+addedDelay)
+		}
+		delay := f.computeDelay(period, dueAt)
 		switch {
 		case !isConnected:
 			return false

@@ -36,6 +36,7 @@ func (k *Sink) applyBatch(ctx context.Context, w *rowWriter, batch *change.Batch
 		return result, err
 	}
 	k.loader.isIncomplete.Store(!w.State.IsComplete())
+	k.updateBatchDelay(changes, w.State.IsComplete())
 	w.QueueReceipts(w.Batch, meta.AbsolutePositions, receipts)
 	for len(changes) > 0 {
 		rows, count, err := reduceChanges(ctx, w, changes)

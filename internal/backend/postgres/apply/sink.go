@@ -27,6 +27,8 @@ type Sink struct {
 	replays    replayModes
 	// triggerFiredAt is when a user's trigger last fired for replicated rows, in Unix nanoseconds.
 	triggerFiredAt atomic.Int64
+	// batchDelay is the first result of GetBatchDelay.
+	batchDelay atomic.Int64
 	// partPermits leaves half of the pool to the other logs and the handoffs, however many logs have large transactions.
 	partPermits *semaphore.Weighted
 	// PrepareTotalJoin, unless nil, precedes a Join of the total log. Its result runs if the cursor moves to position.
