@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -34,14 +35,41 @@ steps: [copy, verify, {cutover: {shards: [1]}}, {wait: 2s}, cutover, {wait: 2s},
 faults: [{during: wait, occurrence: 2, after: 500ms, action: kill, target: all-splitters, duration: 100ms}]
 `
 
+// phaseStart matches the log line of each step after which the load has to make progress.
+var phaseStart = regexp.MustCompile(`^(copy|verify|cutover|rollback)[^:]*: [0-9.]+s$`)
+
+// waitForNewEvents returns once each of stores has an event that was stored after the call. A handoff leaves no earlier
+// write in the streams, so after one this takes a write to each shard's new write side.
+func (c *cluster) waitForNewEvents(stores []store) {
+	c.Helper()
+	firstIDs := make([]string, len(stores))
+	for index, polled := range stores {
+		firstIDs[index] = polled.queryTexts("SELECT pg_current_xact_id()::xid::text")[0]
+	}
+	for index, polled := range stores {
+		c.waitUntil(polled.name+" has a new event", func() bool {
+			return len(polled.queryTexts("SELECT '' FROM events WHERE xmin::text::int8 > "+firstIDs[index]+" LIMIT 1")) > 0
+		})
+	}
+}
+
 // One run shows that the cycle causes no anomaly, and that bench reports each kind of damage that the test causes.
 func TestCycleUnderLoadHasOnlyTheInjectedAnomalies(t *testing.T) {
 	t.Parallel()
-	c, verifyCount := &cluster{T: t, nodes: &localcluster.Cluster{}}, 0
+	c, verifyCount, phaseCount := &cluster{T: t, nodes: &localcluster.Cluster{}}, 0, 0
 	// The next step waits for this call.
 	injectDamage := func(format string, arguments ...any) {
 		line := fmt.Sprintf(format, arguments...)
 		t.Log(line)
+		if phaseStart.MatchString(line) {
+			if phaseCount++; phaseCount == 1 {
+				c.source = c.openStore("source", c.nodes.Config.PostgreSQL.Source)
+				for shard, database := range c.nodes.Config.PostgreSQL.Shards {
+					c.shards = append(c.shards, c.openStore(fmt.Sprint("shard/", shard), database))
+				}
+			}
+			c.waitForNewEvents(append([]store{c.source}, c.shards...))
+		}
 		switch step, _, _ := strings.Cut(line, ":"); {
 		case strings.HasPrefix(line, "starting "):
 			_, directory, _ := strings.Cut(line, " in ")
@@ -54,15 +82,17 @@ func TestCycleUnderLoadHasOnlyTheInjectedAnomalies(t *testing.T) {
 					UPDATE events SET updated_at = now() WHERE shipment_id = 7`)
 			}
 		case step == "rollback":
-			c.openStore("source", c.nodes.Config.PostgreSQL.Source).execute(
-				"UPDATE pg_constraint SET convalidated = false WHERE conname = 'label_item'")
-			c.openStore("shard", c.nodes.Config.PostgreSQL.Shards[2]).corrupt("UPDATE carriers SET revision = -1 WHERE id = 1")
+			c.source.execute("UPDATE pg_constraint SET convalidated = false WHERE conname = 'label_item'")
+			c.shards[2].corrupt("UPDATE carriers SET revision = -1 WHERE id = 1")
 		}
 	}
 	report := must(bench.Run(t.Context(), bench.Options{
 		Spec: must(workload.Parse([]byte(groupWorkload))), IgnoresTimeBounds: true, Logf: injectDamage,
 		Local: localcluster.Options{Executable: executable, StartsPostgreSQL: true, HasShardDatabases: true},
 	}))
+	if phaseCount != 6 {
+		t.Errorf("the load made progress in %d phases, expected 6", phaseCount)
+	}
 	var expected []string
 	for _, moment := range []string{"during the load", "at the end"} {
 		expected = append(expected,
