@@ -79,7 +79,7 @@ how a reader knows that the version is not final.
 I first made every write on a shard wait too, for its foreign keys. One client's keyed updates in 4 s, from one run each on
 overloaded cores, fell from 6,692 to 1,815 beside a loop of reference writes, from 9,899 to 136 beside an open one, and from
 8,786 to 1 with the splitters paused as well. So only statements that read a reference table wait, also through a trigger or
-a policy. [Three cases remain](bugs/old-reference-row-before-acknowledgement.md).
+a policy. [Some cases remain](bugs/old-reference-row-before-acknowledgement.md).
 
 I expected a deadlock in which the stream waits for a foreign key's lock on the changed row, and its holder for the stream.
 Two tests could not produce it, with a unique and with an identity column: a shard's copy has a plain index for the first.

@@ -65,7 +65,8 @@ func (c *freightCluster) testUnacknowledgedReferences(writer, reader sqlClient) 
 		c.runCommand("resume", "shard/1")
 		writer.requireResult(result, "")
 	}
-	writer.run(fmt.Sprintf(updateRate, 0))
+	writer.run("LOCK carriers; "+fmt.Sprintf(updateRate, 0),
+		"DECLARE unused CURSOR FOR SELECT 1; "+fmt.Sprintf(updateRate, 0)+"; FETCH unused => 1")
 	// A confirmed version needs no stream.
 	reader.run(joinRate + "{a} => 0")
 	c.runCommand("pause", "shard/1")

@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"slices"
+
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
@@ -30,8 +32,10 @@ func (s *session) planSeveralStatements(found *subject) {
 	}
 	usesShard := s.hasOtherParts() ||
 		!s.getCurrentSide().isSource() && (s.hasState(s.server) || s.routing.transaction.isFailed)
+	// Without BEGIN, these commands need the transaction block of a whole Query.
+	needsBlock := slices.Contains(found.text.Names, "lock") || slices.Contains(found.text.Names, "declare")
 	needsRoute := merged.Kind == route.GroupDDL || hasRoute && (ownership.HasFence || ownership.IsDivided) ||
-		ownership.IsDivided && (s.routing.hasChangedReferences || s.writesReferences(found))
+		ownership.IsDivided && !needsBlock && (s.routing.hasChangedReferences || s.writesReferences(found))
 	// In the extended protocol, the data of a COPY would have to come between the statements.
 	found.plan, found.isSplit = &merged, (usesShard || needsRoute) && found.text.Flags&sqltext.MayCopy == 0
 }
