@@ -22,5 +22,15 @@ func RetryWhileLocked(ctx context.Context, step func() error) error {
 	}
 }
 
+// RetryOnNewSession repeats an idempotent step whose session has ended, as the server ends that of a stalled process.
+func RetryOnNewSession(ctx context.Context, step func() error) error {
+	const maxAttemptCount = 3
+	for attemptCount := 1; ; attemptCount++ {
+		if err := step(); !IsConnectionError(err) || ctx.Err() != nil || attemptCount == maxAttemptCount {
+			return err
+		}
+	}
+}
+
 // LockRetryInterval is long, because the application's statements queue behind each request for the table's lock.
 const LockRetryInterval = 3 * time.Second

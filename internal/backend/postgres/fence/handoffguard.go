@@ -36,6 +36,10 @@ type HandoffGuard struct {
 
 // CheckHandoff implements handoff.Checker for the total table.
 func (g *HandoffGuard) CheckHandoff(ctx context.Context, request handoff.Request) error {
+	return conn.RetryOnNewSession(ctx, func() error { return g.checkHandoffOnce(ctx, request) })
+}
+
+func (g *HandoffGuard) checkHandoffOnce(ctx context.Context, request handoff.Request) error {
 	s := g.Store
 	if err := g.requireSlots(ctx, request); err != nil {
 		return err
