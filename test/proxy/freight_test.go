@@ -44,7 +44,7 @@ func startServer(t *testing.T, directory, name string) *pgserver.Server {
 	port := must(ports.AllocatePort())
 	portsMutex.Unlock()
 	server := &pgserver.Server{Directory: filepath.Join(directory, name), Port: port, Password: pgserver.NewPassword()}
-	if err := server.Create(t.Context(), "fsync = off\nmax_connections = 300\n"); err != nil {
+	if err := server.Create(t.Context(), "fsync = off\nmax_connections = 300\nmax_prepared_transactions = 1\n"); err != nil {
 		t.Fatal(err)
 	}
 	command := must(server.NewCommand())

@@ -38,12 +38,17 @@ func (c sqlClient) start(sql string) (result <-chan string) {
 	c.Helper()
 	results := make(chan string, 1)
 	go func() { results <- c.query(sql) }()
+	c.requireNoResult(results)
+	return results
+}
+
+func (c sqlClient) requireNoResult(result <-chan string) {
+	c.Helper()
 	select {
-	case early := <-results:
-		c.Fatalf("%s returned %q instead of waiting", sql, early)
+	case early := <-result:
+		c.Fatalf("the statement returned %q instead of waiting", early)
 	case <-time.After(300 * time.Millisecond):
 	}
-	return results
 }
 
 func (c sqlClient) receive(result <-chan string) string {

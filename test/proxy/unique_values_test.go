@@ -33,6 +33,15 @@ func testUncommittedGeneratedID(first, second sqlClient) {
 			first.run("DELETE FROM shipments WHERE id = " + id + " => DELETE 1")
 		}
 	}
+	// A transaction that is prepared during the wait loses its process id, and is still open.
+	first.run("BEGIN")
+	preparedID := first.query("INSERT INTO shipments (account_id) VALUES ({source}) RETURNING id")
+	result := second.start(fmt.Sprintf(insertShipmentFormat, preparedID, "{a}"))
+	first.run("PREPARE TRANSACTION 'insert'")
+	second.requireNoResult(result)
+	first.run("COMMIT PREPARED 'insert'")
+	second.requireResult(result, "23505")
+	first.run("DELETE FROM shipments WHERE id = " + preparedID + " => DELETE 1")
 	// The wait can be canceled, and is neither for another table's inserts nor for a transaction that has only updated.
 	first.run("BEGIN")
 	id := first.query("INSERT INTO shipments (account_id) VALUES ({a}) RETURNING id")

@@ -141,7 +141,10 @@ func (s *session) awaitOpenInserts(sequence sideSequence) error {
 			return err
 		}
 		if awaited != nil {
-			open = slices.DeleteFunc(open, func(found source.Transaction) bool { return !slices.Contains(awaited, found) })
+			// PREPARE TRANSACTION clears a transaction's ProcessID, and keeps its VirtualID.
+			open = slices.DeleteFunc(open, func(found source.Transaction) bool {
+				return !slices.ContainsFunc(awaited, func(other source.Transaction) bool { return other.VirtualID == found.VirtualID })
+			})
 		}
 		if awaited = open; len(awaited) == 0 {
 			return nil
