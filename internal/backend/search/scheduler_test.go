@@ -106,3 +106,25 @@ func TestClientMovesFromABusyReplicaWithoutAnError(t *testing.T) {
 		t.Fatal("the client still asks the busy replica")
 	}
 }
+
+func TestSearchIsAnsweredWhileItsFirstReplicaHasNoFreeSlot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, Options{Schema: shipments, ShardCount: benchmarkShards, PartitionCount: 1})
+	c.joinTotalLog()
+	c.completeCopy(0)
+	for hasSlot := true; hasSlot; {
+		hasSlot = getPartition(c.Nodes[0]).engine.scheduler.borrowSlot()
+	}
+	routes := *c.router.Routes()
+	routes.HasBuiltInIndex = true
+	// The hedged request is not retried, and can fail during an election. A new Router starts at the first replica again.
+	for {
+		ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+		_, err := query.Search(ctx, routing.NewRouter(c.Pool, routes), shipments, &query.Query{SortColumn: query.KeyOrder})
+		cancel()
+		if err == nil || c.ctx.Err() != nil {
+			requireNoError(t, err)
+			return
+		}
+	}
+}

@@ -56,7 +56,7 @@ func (c *Config) BuildRoutes(nodes []Node, groups map[uint32][]string, revision 
 	definition, err := json.Marshal(c.Schema)
 	routes := routing.Routes{
 		Schema: definition, ShardCount: c.Shards, SearchPartitionCount: c.SearchPartitions,
-		Groups: map[uint32][]routing.Replica{}, Revision: revision,
+		Groups: map[uint32][]routing.Replica{}, HasBuiltInIndex: c.OpenSearch == nil, Revision: revision,
 	}
 	replicas := map[string]routing.Replica{}
 	for _, node := range nodes {

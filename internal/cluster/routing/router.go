@@ -43,6 +43,7 @@ type Router struct {
 	lastRefresh atomic.Int64
 	// refreshCount makes the refreshes ask the nodes in turn.
 	refreshCount atomic.Uint64
+	hedging      hedgePolicy
 }
 
 // NewRouter returns a Router that starts from routes.

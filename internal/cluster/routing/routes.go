@@ -88,6 +88,8 @@ type Routes struct {
 	AppliesDefaults bool `json:"applies_defaults,omitempty"`
 	// HasValidators means that a read or a write may ask the stores for the validator of a change.ETag.
 	HasValidators bool `json:"has_validators,omitempty"`
+	// HasBuiltInIndex means that each replica of a search group has a copy of its own, and stops a canceled query.
+	HasBuiltInIndex bool `json:"has_built_in_index,omitempty"`
 	// Revision rises when Groups changes.
 	Revision uint64 `json:"revision"`
 }

@@ -29,10 +29,14 @@ func Search(ctx context.Context, router *routing.Router, table *schema.Schema, q
 
 	q.ExpectedColumns = table.ListShownColumns(true)
 	body, results := wire.Marshal(q), make([]Result, len(partitions))
+	call := router.Call
+	if routes.HasBuiltInIndex {
+		call = router.CallHedged
+	}
 	calls, ctx := errgroup.WithContext(ctx)
 	for i, partition := range partitions {
 		calls.Go(func() error {
-			answer, err := router.Call(ctx, routing.SearchGroup(partition), MethodQuery, body)
+			answer, err := call(ctx, routing.SearchGroup(partition), MethodQuery, body)
 			if failure.Is(err, failure.OutcomeUnknown) {
 				return failure.New(failure.Unavailable, "%v", err) // a search changes nothing
 			} else if err != nil {
