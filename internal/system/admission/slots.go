@@ -30,8 +30,10 @@ type slotQueue struct {
 	lastSequence atomic.Uint64
 
 	mutex     sync.Mutex
-	freeCount int
-	// waiters is sorted, and empty unless freeCount is 0.
+	slotCount int
+	// usedCount exceeds slotCount after that was lowered, until enough holders have yielded.
+	usedCount int
+	// waiters is sorted, and empty while a slot is free.
 	waiters []slotWaiter
 }
 
@@ -47,8 +49,8 @@ func (q *slotQueue) findWaiterLocked(own ticket) (index int, isWaiting bool) {
 
 func (q *slotQueue) acquire(ctx context.Context, own ticket) error {
 	q.mutex.Lock()
-	if q.freeCount > 0 {
-		q.freeCount--
+	if q.usedCount < q.slotCount {
+		q.usedCount++
 		q.mutex.Unlock()
 		return nil
 	}
@@ -78,16 +80,27 @@ func (q *slotQueue) release() {
 }
 
 func (q *slotQueue) releaseLocked() {
-	if len(q.waiters) == 0 {
-		q.freeCount++
-		return
-	}
-	close(q.waiters[0].granted)
-	q.waiters = slices.Delete(q.waiters, 0, 1)
+	q.usedCount--
+	q.grantLocked()
 }
 
-func (q *slotQueue) hasWaiterBefore(own ticket) bool {
+func (q *slotQueue) setSlotCount(slotCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.waiters) > 0 && compareTickets(q.waiters[0].ticket, own) < 0
+	q.slotCount = slotCount
+	q.grantLocked()
+}
+
+func (q *slotQueue) grantLocked() {
+	for ; q.usedCount < q.slotCount && len(q.waiters) > 0; q.usedCount++ {
+		close(q.waiters[0].granted)
+		q.waiters = slices.Delete(q.waiters, 0, 1)
+	}
+}
+
+// mustYield reports whether the holder of a slot has to release it and queue again.
+func (q *slotQueue) mustYield(own ticket) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.usedCount > q.slotCount || len(q.waiters) > 0 && compareTickets(q.waiters[0].ticket, own) < 0
 }
