@@ -41,6 +41,7 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [write-cost.md](write-cost.md) | The storage cost of a write |
 | [search-index.md](search-index.md) | The search index's layout |
 | [search-scaling.md](search-scaling.md) | Reading the index through a cache, and searching it at full size |
+| [hedged-queries.md](hedged-queries.md) | Sending a late query to a second replica |
 | [memory-budget.md](memory-budget.md) | Keeping a node within its memory budget |
 
 ## Clients and operators

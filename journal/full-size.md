@@ -160,3 +160,7 @@ It was ready 3.4 times as fast as the run before. It differs in the memory and t
 - **Wrong guess: that the cycle could not end at 40,000 writes/s.** The last run's 500,000 rows/s projected 90 minutes, and a lower write rate was planned. That rate was measured after 20 minutes of writes, and this run too fell to 400,000 at times after 25. A slow start probably makes the rest slower.
 - **Wrong guess: that a short full load finds the quiet VMs.** One follower had 0.08 cores of steal time in that test and 4.6 in the baseline, 75 s later. The coordinating client had 0.03, and 1.8 on average until ready.
 - `check` overestimates the disk by over half: 30.1 GB against 18.3.
+
+## Hedged queries and standby slots
+The question: do [hedged queries](hedged-queries.md) lower search p99, and do six slots on the source's followers shorten the time to ready, at full size?
+One machine has no replica that is slower than the others, and no source host of its own. The run repeats the one above.
