@@ -90,8 +90,7 @@ func (n *node) startAdmission() error {
 		slotCount = max(slotCount/2, min(slotCount, coreCount/2, 2))
 	}
 	controller := admission.NewController(admission.Options{
-		SlotCount: slotCount, StandbySlotCount: n.countStandbySlots(coreCount),
-		CoreBudget: n.openCoreBudget(), OnSlotUse: priority.AddBulkWork,
+		SlotCount: slotCount, CoreBudget: n.openCoreBudget(), OnSlotUse: priority.AddBulkWork,
 		Peers: listAdmissionPeers(n.cluster.Nodes, *n.self, n.pollAdmission), StealMeter: admission.OpenStealMeter(),
 	})
 	n.server.HandleAsync(methodPollAdmission, rpc.RightNode, func(request rpc.Request, reply func([]byte, error)) {
@@ -101,15 +100,6 @@ func (n *node) startAdmission() error {
 	admission.Install(controller)
 	n.addCloser(func() { admission.Install(nil) })
 	return n.metrics.Register(controller)
-}
-
-// countStandbySlots returns 0 unless the node has a machine for the total table alone. A follower there scans for the
-// copy besides comparing, and needs about a quarter of the cores to apply the writes.
-func (n *node) countStandbySlots(coreCount int) int {
-	if !isSource(*n.self) || n.self.HasRole(config.RoleShard) || n.self.CountMemoryShares() > 1 || !n.hasMachineToItself() {
-		return 0
-	}
-	return coreCount * 3 / 4
 }
 
 // openCoreBudget returns nil for a node that has its machine to itself, where its slots are the bound.

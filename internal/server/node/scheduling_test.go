@@ -33,27 +33,3 @@ func TestNodePollsTheStoresThatItAffectsAndTwoOtherMachines(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyASourceWithAMachineOfItsOwnHasStandbySlots(t *testing.T) {
-	for _, test := range []struct {
-		// roles has one element for each node of the machine, starting with the tested one.
-		roles    [][]config.Role
-		expected int
-	}{
-		{[][]config.Role{{config.RoleSource}, {config.RoleController}}, 6},
-		{[][]config.Role{{config.RoleSource}, {config.RoleSource}}, 0},
-		{[][]config.Role{{config.RoleSource}, {config.RoleSplitter}}, 0},
-		{[][]config.Role{{config.RoleSource, config.RoleShard}}, 0},
-		{[][]config.Role{{config.RoleSource, config.RoleSearch}}, 0},
-		{[][]config.Role{{config.RoleShard}}, 0},
-	} {
-		cluster := &config.Config{}
-		for i, roles := range test.roles {
-			cluster.Nodes = append(cluster.Nodes, config.Node{Name: fmt.Sprint(i), Address: "a:7400", Roles: roles})
-		}
-		tested := &node{cluster: cluster, self: &cluster.Nodes[0]}
-		if actual := tested.countStandbySlots(8); actual != test.expected {
-			t.Errorf("with roles %v there are %d standby slots, expected %d", test.roles, actual, test.expected)
-		}
-	}
-}

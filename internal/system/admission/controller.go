@@ -35,12 +35,10 @@ func GetCoreCount() int { return coreCount }
 // Options configures a Controller. Only SlotCount is required.
 type Options struct {
 	// SlotCount is the number of calls of Work.Run that may execute at a time.
-	SlotCount int
-	// StandbySlotCount replaces SlotCount, if it is higher, while this node serves no requests.
-	StandbySlotCount int
-	CoreBudget       *CoreBudget
-	StealMeter       *StealMeter
-	Peers            []Peer
+	SlotCount  int
+	CoreBudget *CoreBudget
+	StealMeter *StealMeter
+	Peers      []Peer
 	// OnSlotUse is called with 1 when a slot is taken, and with -1 when it is released.
 	OnSlotUse func(delta int)
 }
@@ -71,10 +69,9 @@ func NewController(options Options) *Controller {
 	if options.OnSlotUse == nil {
 		options.OnSlotUse = func(int) {}
 	}
-	options.SlotCount = max(options.SlotCount, 1)
-	c := &Controller{options: options, slots: slotQueue{slotCount: options.SlotCount}}
+	c := &Controller{options: options, slots: slotQueue{freeCount: max(options.SlotCount, 1)}}
 	for limited := range resourceCount {
-		c.limiters[limited] = newLimiter(limited, options.SlotCount)
+		c.limiters[limited] = newLimiter(limited, c.slots.freeCount)
 	}
 	for kind := range signalCount {
 		c.signals[kind].minAllowance = minAllowances[kind]
@@ -113,11 +110,6 @@ func (c *Controller) adjustRates(elapsed time.Duration) {
 	}
 	isServing := time.Since(c.requestTime) < pollTimeout
 	c.options.CoreBudget.setServing(isServing || slices.ContainsFunc(c.peers, (*peerMonitor).isServingNeighbor))
-	slotCount := c.options.SlotCount
-	if !isServing {
-		slotCount = max(slotCount, c.options.StandbySlotCount)
-	}
-	c.slots.setSlotCount(slotCount)
 	c.ownActivity = Idle
 	for _, limiter := range c.limiters {
 		c.ownActivity = max(c.ownActivity, limiter.adjust(pressure, elapsed))

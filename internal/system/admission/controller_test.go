@@ -95,22 +95,6 @@ func (n *testNode) expectBusySlots(t *testing.T, delay, duration time.Duration, 
 	}
 }
 
-func TestStandbySlotsAreUsedOnlyWithoutRequests(t *testing.T) {
-	runWithNode(t, func(t *testing.T, node *testNode) {
-		const standbySlotCount = slotCount + 2
-		controller := NewController(Options{SlotCount: slotCount, StandbySlotCount: standbySlotCount})
-		node.goroutines.Go(func() { controller.Run(node.ctx) })
-		Install(controller)
-		node.startTasks(Bulk)
-		node.expectBusySlots(t, 2*adjustInterval, time.Second, 0.99*standbySlotCount, 1.01*standbySlotCount)
-		for range 100 {
-			ObserveRequest(idleLatency)
-		}
-		node.expectBusySlots(t, 2*adjustInterval, pollTimeout/2, 0.99*slotCount, 1.01*slotCount)
-		node.expectBusySlots(t, pollTimeout, time.Second, 0.99*standbySlotCount, 1.01*standbySlotCount)
-	})
-}
-
 func TestRunningTasksYieldToABacklogAndResume(t *testing.T) {
 	for class, minRate := range map[Class]float64{Bulk: 0.02, Urgent: 0.5} {
 		runWithNode(t, func(t *testing.T, node *testNode) {

@@ -30,10 +30,8 @@ type slotQueue struct {
 	lastSequence atomic.Uint64
 
 	mutex     sync.Mutex
-	slotCount int
-	// usedCount exceeds slotCount after that was lowered, until enough holders have yielded.
-	usedCount int
-	// waiters is sorted, and empty while a slot is free.
+	freeCount int
+	// waiters is sorted, and empty unless freeCount is 0.
 	waiters []slotWaiter
 }
 
@@ -49,8 +47,8 @@ func (q *slotQueue) findWaiterLocked(own ticket) (index int, isWaiting bool) {
 
 func (q *slotQueue) acquire(ctx context.Context, own ticket) error {
 	q.mutex.Lock()
-	if q.usedCount < q.slotCount {
-		q.usedCount++
+	if q.freeCount > 0 {
+		q.freeCount--
 		q.mutex.Unlock()
 		return nil
 	}
@@ -80,27 +78,16 @@ func (q *slotQueue) release() {
 }
 
 func (q *slotQueue) releaseLocked() {
-	q.usedCount--
-	q.grantLocked()
-}
-
-func (q *slotQueue) setSlotCount(slotCount int) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.slotCount = slotCount
-	q.grantLocked()
-}
-
-func (q *slotQueue) grantLocked() {
-	for ; q.usedCount < q.slotCount && len(q.waiters) > 0; q.usedCount++ {
-		close(q.waiters[0].granted)
-		q.waiters = slices.Delete(q.waiters, 0, 1)
+	if len(q.waiters) == 0 {
+		q.freeCount++
+		return
 	}
+	close(q.waiters[0].granted)
+	q.waiters = slices.Delete(q.waiters, 0, 1)
 }
 
-// mustYield reports whether the holder of a slot has to release it and queue again.
-func (q *slotQueue) mustYield(own ticket) bool {
+func (q *slotQueue) hasWaiterBefore(own ticket) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.usedCount > q.slotCount || len(q.waiters) > 0 && compareTickets(q.waiters[0].ticket, own) < 0
+	return len(q.waiters) > 0 && compareTickets(q.waiters[0].ticket, own) < 0
 }

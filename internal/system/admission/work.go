@@ -113,7 +113,7 @@ func (w *Work) Yield() error {
 }
 
 func (w *Work) yieldSlot() error {
-	if !w.hasSlot || !w.controller.slots.mustYield(w.ticket) {
+	if !w.hasSlot || !w.controller.slots.hasWaiterBefore(w.ticket) {
 		return nil
 	}
 	w.releaseSlot()
