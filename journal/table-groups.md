@@ -70,23 +70,67 @@ The profile led to three changes, whose gains were not timed apart, and together
 - Fewer shards share a sink pool, so that a session keeps plans for about 128 tables, and not for 64 times 20.
 
 ### With 64 shards
-`scripts/measure-group.sh` gave the figures in [the manual](../docs/postgresql-groups.md#cost). The handoff meets its 2 s. Both
-costs miss the 20% by far, at about twice one table's. Three clusters shared the VM, and its host withheld 5 to 15% of the CPU.
+The first runs of `scripts/measure-group.sh` cost about twice as much per row with 20 tables as with one, and most of them
+timed out after the first cutover. Two conclusions from them were wrong:
 
-The guess was that a longer interval would spread the cost of starting each `MERGE`. The commit "Space out the batches that
-touch many tables" adds 100 ms for every five tables in the last batch, up to 300 ms, and the next one reverts it.
+- "A longer interval between batches gains only 3 to 7%", so it was reverted. Those runs timed the 12 s just after the copy,
+  with 5 s of warm-up, on a host that withheld 5 to 15% of the CPU. The runs below show about 38%.
+- "The polls of each table are the excess." By `pg_stat_statements` they are the smaller part. `find_alteration()` and
+  `widen_replica_identity()` run once a minute for each of 64 shards, and the logs already share one poll per database.
 
-| CPU µs per inserted row, with the application's 130 to 165 | Run 1 | Run 2 | Run 3 |
+The statements of 20 s of streaming into 32 shards of 20 tables, by their elapsed time on 3 busy cores:
+
+| Statement | Calls | ms | Change |
 |---|---|---|---|
-| 1 table | 336 | 360 | 355 |
-| 20 tables | 588 | 526 | 595 |
-| 20 tables, with the longer interval | 560 | 512 | 551 |
+| `MERGE`, for 40,000 rows | 32,825 | 6,767 | A longer interval |
+| The definition check of a batch's tables | 5,538 | 3,785 | The same |
+| The sizes for `status` | 208 | 1,789 | The background sample omits them, and a shard keeps them a second for each table |
+| Describing each table, to save its sequences once a minute | 2,415 | 1,719 | Skipped for a shard that was never the write side |
+| The two polls above | 60 | 2,123 | None |
 
-That gains 3 to 7%, for more lag and a longer wait before each handoff. So the batches are not the main excess. In the server's
-statement statistics for 8 idle shards of 20 tables, the largest items were polls of every table: `find_alteration()` at
-20 ms a call, `widen_replica_identity()` at 16 ms, and the sizes for `status` at 4 ms. Those times include the planning in new
-sessions. A run of 12 s just after the copy may also be mostly such planning, which was not measured apart. In the copy, the largest
-item was reading each table's objects again for every phase of a shard's definition, at 5 ms a table. These are the places to work on.
+In the splitters' profile of the set-up and the copy, 13% went into tokenizing definitions that have no qualified name.
+
+These are three runs of 14ffe96e and of the changes, alternately, with the command in [the manual](../docs/postgresql-groups.md#cost).
+Three clusters shared the VM, on 11, 11 and 10 cores. The new commit also had other work of that day, and another neighbor,
+so one table's figures moved too. The host withheld a quarter of the CPU in the first new run, and 5% in the first old one.
+
+| CPU µs per row | 1 table, old | 20 tables, old | 1 table, new | 20 tables, new | The same with `maxBatchDelay` 0, on 10 cores |
+|---|---|---|---|---|---|
+| Stream, beyond the application's | 214, 234, 245 | 342, 285, 301 | 152, 154, 134 | 212, 198, 204 | 319, 340, 326 |
+| Stream, with it | 371, 366, 394 | 499, 427, 459 | 311, 296, 290 | 358, 342, 358 | 469, 483, 492 |
+| Reverse stream, with it | 488, 484, 539 | | 421, 399, 413 | 545, 504 | |
+| Copy and verify 1.1 million rows | 85, 57, 61 | 146, 127, 132 | 109, 50, 52 | 112, 95, 78 | 110, 98, 100 |
+
+A missing figure is a run that reached its limit of 150 s first. The 78 is too low: the script's sum for the shards' server
+was 32 s, and 55 to 64 s in the five other runs of that code. The interval is the whole gain in the stream, which still costs
+29 to 52% more than one table's, or 15 to 24% with the application's share. The other three changes were not timed apart.
+Together they lower the splitters' CPU in the copy from 45 to 52 s to 29 to 38 s.
+
+Not tried: the definition check is 40% of what a table adds to a batch. A function that claims to be `IMMUTABLE`, with the table
+as a constant, would run only when the server invalidates the plan. It would need a statement per table, after that table's lock.
+
+### The timeouts after a cutover
+The shards' server was saturated by the application's inserts, at 2 to 7 ms each. `perf` showed 32% of it in
+`PlanCacheRelCallback`. PL/pgSQL compiles a trigger function for each table, so a backend that serves every table of every shard
+has thousands of cached plans. It scans them all at each invalidation, and autovacuum's `ANALYZE` sends one for each table.
+
+The proxy's pool has an affinity for shards, but two things defeated it. Under a backlog, the only idle connection is the one
+that the client has just released. And a session whose sequence values may exist on the source reserved its connection to the
+shards too, and then got it for any shard. The first attempt fixed only the former, and changed nothing.
+
+Where a database has more shards than one connection should serve (128 tables, and at least 4 shards), the pool now grows
+instead, and reserves nothing. These are single runs of 300 transactions/s on 32 shards of 20 tables, on 3 busy cores, from 20
+to 40 s after a restart of the proxy:
+
+| | Pairs of a backend and a shard | Transactions, of about 6,000 | Mean latency |
+|---|---|---|---|
+| Before | 840 or more | 2,459 | 10 s |
+| The limit alone, in two runs | 998 in the first | 5,949 and 5,832 | 1.5 and 0.4 s |
+| The limit, also for a reserved connection | | 2,152 | 7 s |
+| **The limit, and no reservation** | 295 | 6,186 | 24 ms |
+
+The second row had no fewer pairs than the first, so its difference is noise, or the minute in which autovacuum ran.
+A split of one table still reserves its connections to the shards.
 
 ## Checking a group in `bench`
 | Option | Outcome |
