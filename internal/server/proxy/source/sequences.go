@@ -18,10 +18,10 @@ const rangesQuery = `SELECT DISTINCT nspname::text, relname::text, attname::text
 	JOIN pg_class c ON c.oid = relation JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = ANY($1)`
 
 // writeLocksQuery lists the relations on which each transaction has the lock that an INSERT takes on its table, and nextval
-// on its sequence. Both last until the transaction ends.
-const writeLocksQuery = `SELECT virtualtransaction, coalesce(pid, 0), array_agg(relation) FROM pg_locks
+// on its sequence. Both last until the transaction ends. During PREPARE TRANSACTION only some have a pid.
+const writeLocksQuery = `SELECT virtualtransaction, coalesce(max(pid), 0), array_agg(relation) FROM pg_locks
 	WHERE locktype = 'relation' AND mode = 'RowExclusiveLock' AND granted
-		AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) GROUP BY 1, 2`
+		AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) GROUP BY 1`
 
 // SequenceRange has the values that a side's sequence gives a column.
 type SequenceRange struct {
