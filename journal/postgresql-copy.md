@@ -58,7 +58,15 @@ reached 254k rows/s under 10,000 writes/s on such a VM. That was not repeated, s
 
 The run without pacing had 2.4 million rows after about 15 s, at up to 370k rows/s, and spent the rest on the last
 ranges and the end of the load. The paced run fell from 127k to about 40k rows/s after 2 million rows. What to measure
-next is the present commit without a client, the end of the load by itself, and the shards on a disk of their own.
+next is the shards on a disk of their own. [Later runs](where-time-goes-postgresql.md) have the end of the load, and the
+copy without a client.
+
+An earlier release, with a database per shard and 1,000 writes/s, as the median and range of three runs:
+
+| Machine and table | Native, rows/s | tablesplit, rows/s | Writes/s served meanwhile |
+|---|---|---|---|
+| 8 cores, 3 million rows | 88k (74k to 91k) | 31k (28k to 51k) | All 1,000 |
+| 8 cores, 4 million rows in key order, four times the source's memory (`SOURCE_CGROUP`) | 30k (29k to 31k) | 54k (39k to 57k) | All 1,000 |
 
 ## A heap in random order
 Not built. These were weighed, by calculation alone:

@@ -1,6 +1,6 @@
 # What a split costs PostgreSQL
 
-docs/postgresql-performance.md has the commands and the final figures. Capture from the WAL had not been timed. Its first measurement gave the source
+docs/postgresql-performance.md has the commands and the present figures. Capture from the WAL had not been timed. Its first measurement gave the source
 0.84 of its rate while streaming, 0.49 with the fence, and a server of 8 shards 0.45. On the same VM it is now 0.85, 0.67 and 0.65.
 Each version alternated with its own clone, and the two versions ran one after the other.
 
@@ -81,3 +81,20 @@ It costs much where all servers share cores, and its gain in p99 is within these
 ## A rollback without the controller
 It was recorded late, so a restored shard could reopen. The only other parties that could know of it are the source, which is down in that case, a splitter's disk, and the
 search index, which would then be needed for every restart. The rollback now waits for the controller.
+
+## The second release's figures
+Shares of a clone's peak rate and WAL on 2 cores of an 8-core VM, with a database per shard, as the median and range of three runs.
+
+| Server | Setting | Rate | Aim | WAL |
+|---|---|---|---|---|
+| Source, streaming | | 0.85 (0.76 to 0.86) | 0.9 | 1.00 |
+| With a TOAST value in 0.05% of the rows | `TOAST_RATE=5` | 0.88 (0.75 to 0.92) | 0.9 | 1.00 |
+| With one in 3%, and so `REPLICA IDENTITY FULL` | `TOAST_RATE=300` | 0.79 (0.78 to 0.80) | 0.9 | 1.58 |
+| Source, after the cutover of one shard, with `check_key` | | 0.56 (0.47 to 0.57) | 0.75 | 0.99 |
+| 8 shards on one server | | 0.65 (0.61 to 0.65) | 0.75 | 1.01 |
+| 2 shards on one server | `SHARDS_PER_SERVER=2` | 0.78 (0.75 to 0.81) | 0.75 | 1.00 |
+
+| Clients | Setting | Streaming | 8 shards |
+|---|---|---|---|
+| Send `check_key` with each statement | `ROUTED=1` | 0.64 (0.63 to 0.64) | 0.53 (0.48 to 0.55) |
+| 32 without a pooler, with prepared statements | `PREPARED=1` | 0.82 (0.72 to 0.83) | 0.48 (0.46 to 0.49) |
