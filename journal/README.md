@@ -127,6 +127,7 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [postgresql-check.md](postgresql-check.md) | Independent check of the PostgreSQL and OpenSearch back ends |
 | [review.md](review.md) | The code read against its libraries, and the unsafe defaults |
 | [second-review.md](second-review.md) | The second review |
+| [final-review.md](final-review.md) | The last changes, with tests run under random pauses |
 | [fourth-check.md](fourth-check.md) | The independent check of cluster version 2, with each promise and its evidence |
 | [user-review.md](user-review.md) | The command line, transfers and the API, used from the documents |
 | [intermittent-tests.md](intermittent-tests.md) | Intermittent test failures and their causes |
