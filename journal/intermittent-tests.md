@@ -118,3 +118,8 @@ At that concurrency other causes showed:
 | `check` on a newly started OpenSearch; not reproduced | It reported a party as down. By reading, it had the 1.5 s timeout of `status` | It asks again, for up to 10 s. The test delays one response by 2 s |
 
 The same suite took 19 minutes on a VM without steal time and 32 in CI, with the CPU saturated in both. `.ci/run` now runs 6 jobs at once on 32 cores, instead of 10.
+
+The nodes with the race detector now run after those jobs. Beside them a write waited for up to 172 s, and the verify took 330 s; afterwards, 0.2 and 0.8 s in one run.
+
+Random pauses of 0.5 to 3 s, sent to a test's processes, showed one more cause in 14 runs. The server ends the transaction of a splitter that stalls for 2 s, and
+`cutover` then failed with a bare 25P03. The handoff's checks are now repeated on a new session. Only the retry function has a test.
