@@ -9,7 +9,7 @@ with 32 AMD EPYC vCPUs and one virtual disk, on a shared host. None is left out.
 | Target | Now | Roofline | Profile | Attempts | What stands in the way |
 |---|---|---|---|---|---|
 | 9 of 10 runs valid | **0 of 3** | Write p99 may rise by 10 ms, or double. A sync takes 0.6 ms alone, and 1.5 ms beside paced writers | Without steal time only write p99 until ready misses, at 41 and 49 ms. Read p99 stays at 9 and 10 ms, so the writes wait for the disk and not for a core | [Paced write-back and priorities](priority.md), [admission](admission.md), [a budget of cores](core-budget.md), which was valid on tmpfs and on a fast disk, once each | [The disk's slow episodes](#the-disk). The load alone needs two thirds of what the disk takes then |
-| 300,000 rows/s to ready | **115,000** | A row writes 1.7 kB on nine replicas, and the load 200 MB/s. That allows 500,000 rows/s at 1,050 MB/s, and **50,000 at the 290 MB/s of an episode**. CPU: at least 12 µs per row | 24 µs per row at `f9125fb`, a third of it verify's reads. The disk took 386 to 506 MB/s on average | [zstd for chunks](priority.md#zstd-for-chunks), no gain; [verify behind the copy](verification-behind-the-copy.md), which now ends 0.7 to 2.5 s after it; 392,000 rows/s [on tmpfs](core-budget.md#results) | The target needs 720 MB/s for 27 s, and no run had that for more than 6 s |
+| 300,000 rows/s to ready | **115,000** | A row writes 1.7 kB on nine replicas, and the load 200 MB/s. That allows 500,000 rows/s at 1,050 MB/s, and **50,000 at the 290 MB/s of an episode**. CPU: at least 12 µs per row | 24 µs per row at `f9125fb`, a third of it verify's reads. The disk took 386 to 506 MB/s on average | [zstd for chunks](priority.md#zstd-for-chunks), no gain; [verify behind the copy](verification-behind-the-copy.md), which now ends 0.7 to 2.5 s after it; 392,000 rows/s [on tmpfs](core-budget.md#results) | The target needs 720 MB/s for 27 s, and no run of this code had that for more than 6 s |
 | 200 µs of CPU per write after the cutover | **346** | 67 µs | Shards 196, total table 65, index 58, splitters 14, others 4. At `f9125fb`, 63% was wake-ups, sockets, RPC and Raft | [Aligned rounds](aligned-rounds.md), the main change since `f9125fb`, whose shards take 237 µs. Sends from the Raft loop and [a poller for clients](client-poller.md), both removed | 64 Raft groups share 200 writes per round, so an entry has three. The roles other than the shards already take 141 µs. The rest is [flat](aligned-rounds.md#what-is-left) |
 | 4.5 kB of disk per write | **6.1** | 1.3 kB | At `f9125fb`: Raft logs 2.0, pages that each sync writes again 0.9, change logs 1.2, flushes and compactions 1.3 to 2.8, index 0.2 to 0.5 | [Deltas and compressed entries](write-cost.md#what-each-change-gains); [the log as the value store](write-cost.md#a-row-written-once), rejected for its scans | A write is stored three times: in the Raft log, the change log and Pebble. Followers without a change log would save 0.85 kB, and leave one copy of it |
 | A valid cycle at 80,000 writes/s | **Not measured,** since 40,000 is not valid | At today's cost, 28 cores for the nodes, 7 for the generator, and 490 MB/s | [The first release](first-release-performance.md#other-workloads) served that rate, and missed the p99 bound | [Overload](overload.md) | The machine has 32 cores, and an episode 290 MB/s. It needs both targets above |
@@ -31,7 +31,7 @@ The first four are single runs of [the first release](first-release-performance.
 ### Failures
 | Failure | Now | Measured | Left |
 |---|---|---|---|
-| A replica stays slower than the writes | [It is replaced](bugs/recorded-3.10-slow-follower.md) after `replace_after` | Not under the reference load. `TestFollowerThatStaysSlowIsReplaced` passes | Without a spare node it still falls behind |
+| A replica stays slower than the writes | [It is replaced](bugs/recorded-3.10-slow-follower.md) after `replace_after` | Not under the reference load. `TestFollowerThatStaysSlowIsReplaced` passes | Without a spare node it still falls behind. [A leader with a slow link](final-check-builtin.md) is not replaced, because only followers are judged |
 | A host is destroyed during verification | The other replicas are read, and the new one when it arrives | [With 1.2 billion rows](where-time-goes.md#the-table): six replicas were replaced after 62 s, and verification had caught up a minute later | Only the verification behind the copy does that. The `verify` command fails after its timeout |
 | A restarted replica holds writes for 4.6 s | Its catch-up [passes admission](bugs/recorded-3.4-catch-up.md) | Not measured. `TestCatchUpYieldsToSlowRequestsUnlessCommitsNeedIt` passes | The stall was seen only on separate machines |
 
@@ -55,8 +55,30 @@ The whole reference workload, in this order, without a warm-up run. No run that 
 The CPU per write fell by 8%, and the ranges do not overlap. No gain in the rate is shown. Write p99 until ready was higher in all three new runs than in both old ones,
 as it was in two of three pairs [before](core-budget.md#results), so a regression is possible. After the cutover it follows the disk's wait in both commits.
 
-### The disk
-Every copy met [slow episodes](priority.md#the-slow-disk-is-an-episode). Without steal time the device then wrote about 290 MB/s with a mean wait of 0.9 to 1.5 ms,
+## Beside `baseline`
+The whole reference workload with `rows: 3000000`, on another VM, in this order. No run had an anomaly, none is valid, and the host withheld at most 46 s of CPU time.
+`ae92714` does not report the cost of a write, so for both commits it is computed from the wait step's CPU seconds and the device's counters. `b2c4830e` has the row store of `079e6c62`, and adds hedged searches.
+
+| | `ae92714` | `b2c4830e` | `ae92714` | `b2c4830e` | `ae92714` | `b2c4830e` |
+|---|---|---|---|---|---|---|
+| Rows/s to ready | 58,900 | 118,192 | 173,892 | 100,440 | 165,950 | 110,556 |
+| Copy, verify (s) | 37.8, 13.2 | 24.7, 0.7 | 9.9, 7.3 | 29.2, 0.7 | 11.9, 6.2 | 26.5, 0.6 |
+| Write p99 before the split, until ready | 23.4, **10,027** | 14.5, **46.1** | 101, **99.8** | 7.4, **21.5** | 31.7, **97.8** | 7.7, **29.4** |
+| Read p99, the same | 9.5, **5,833** | 7.2, 11.1 | 13.8, 25.0 | 5.5, 8.1 | 8.6, **27.6** | 5.5, 7.9 |
+| Other misses | 59,482 unserved writes, 11 s of lag, both p99 in the second verify | | Read p99 in the second verify | | The same | |
+| Write p99 after the cutover | 183 | 23.8 | 143 | 17.0 | 127 | 22.0 |
+| CPU per write (µs) | 469 | 302 | 429 | 291 | 433 | 304 |
+| Disk per write (B) | 10,337 | 5,671 | 9,335 | 5,900 | 9,206 | 5,758 |
+| The disk during the copy: MB/s, mean wait | 495, 1.38 | 452, 0.87 | 918, 0.55 | 406, 0.56 | 829, 0.54 | 426, 0.61 |
+
+A write costs 30% less CPU and 38% fewer bytes, and p99 is lower in every run. **The median rate is a third lower than the baseline's.**
+The one slow copy of the baseline collapsed, where the new code slowed down and served every write.
+
+## The disk
+Two copies of the baseline kept up over 800 MB/s for their 10 and 12 s, whereas the new commit's three slowed down within 6 s. That may be chance. It may also mean that the present way of writing chunks provokes
+the slow disk, or that admission stays low for longer than it must. These runs cannot tell, and a copy with admission switched off would.
+
+Every other copy met [slow episodes](priority.md#the-slow-disk-is-an-episode). Without steal time the device then wrote about 290 MB/s with a mean wait of 0.9 to 1.5 ms,
 against 1,000 MB/s at 0.4 ms. A longer wait at a lower rate means that the device slowed down, and admission followed it. An episode lasted from 12 s to 39 s.
 
 ## Not tried

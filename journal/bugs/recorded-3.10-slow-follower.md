@@ -7,5 +7,6 @@
 - **Fix:** Placement replaces a group's only lagging voter if its backlog has not shrunk in `replace_after`. If two lag,
   the load or the leader is the cause, and a new replica would add to it. The record is in the controller leader's
   memory, so a new leader waits that long again.
+- **Open:** A leader whose link is slow keeps its replica, because only followers are judged. `cluster drain` moves it.
 - **Tests:** `TestFollowerThatStaysSlowIsReplaced`, `TestOnlyAVoterThatLosesGroundIsSlow` and
   `TestSlowReplicaMovesToASpareNodeAndDoesNotReturn`.
