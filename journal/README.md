@@ -129,6 +129,7 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [second-review.md](second-review.md) | The second review |
 | [final-review.md](final-review.md) | The last changes, with tests run under random pauses |
 | [fourth-check.md](fourth-check.md) | The independent check of cluster version 2, with each promise and its evidence |
+| [final-check-postgresql.md](final-check-postgresql.md) | The final check of a table group through the proxy |
 | [final-check-builtin.md](final-check-builtin.md) | The independent check of the built-in store at cluster version 4 |
 | [user-review.md](user-review.md) | The command line, transfers and the API, used from the documents |
 | [intermittent-tests.md](intermittent-tests.md) | Intermittent test failures and their causes |
