@@ -10,4 +10,6 @@
 | An insert whose shard key is generated, on the source during a partial cutover | `draw_shard_key` keeps a value of any shard that the source owns, but the side check has covered only one | Without faults, in 9 of 12,909 inserts across ten handoffs, and in none of 4,315 with a given key. A lighter load had none |
 | An insert into a reference table after a restart of the source | `guard_reference_insert` raises `TS002` until the source is compared with the shards | Twice in two attempts. A direct connection got `TS002` |
 
-- **Open**, without a test. Untried: set `mayMeetFence` for both.
+- **Fix** of the first: such an insert expects the fence. Across 80 handoffs, 28 of 49,155 inserts failed before, and none of
+  51,587 after. `TestInsertOfAGeneratedKeyExpectsAFenceOnlyOnTheSource` tests only the decision, and no tester has checked the fix.
+- **Open:** the second, without a test. Expecting the fence there would also hold a write whose cascade is refused for good.

@@ -145,6 +145,18 @@ func (d decider) findAnyShard(preferred int, accepts func(*side) bool) (shard in
 	return 0, false
 }
 
+// chooseNewKey is for an insert whose shard key is generated.
+func (d decider) chooseNewKey(plan *route.Plan, preferred int) (destination, error) {
+	shard, isFound := d.findAnyShard(preferred, func(*side) bool { return true })
+	if !isFound {
+		return destination{}, route.ErrTwoSides
+	}
+	chosen, err := d.chooseShards(plan, []int{shard})
+	// The source keeps a generated key of any shard that it owns, and the side check covers only one.
+	chosen.mayMeetFence = err == nil && chosen.side.isSource()
+	return chosen, err
+}
+
 // chooseAny is for a statement that matches no row of any shard.
 func (d decider) chooseAny(plan *route.Plan, preferred int) (destination, error) {
 	shard, isFound := d.findAnyShard(preferred, func(candidate *side) bool { return !candidate.isSource() })

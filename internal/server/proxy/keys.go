@@ -141,9 +141,5 @@ func (s *session) chooseForNewKey(found *subject, d decider) (destination, error
 	if isNamed || err != nil {
 		return chooseUnlessFailed(d, found.plan, shard, err)
 	}
-	shard, isFound := d.findAnyShard(s.chooseNewShard(), func(*side) bool { return true })
-	if !isFound {
-		return destination{}, route.ErrTwoSides
-	}
-	return d.chooseShards(found.plan, []int{shard})
+	return d.chooseNewKey(found.plan, s.chooseNewShard())
 }
