@@ -106,6 +106,10 @@ was 32 s, and 55 to 64 s in the five other runs of that code. The interval is th
 29 to 52% more than one table's, or 15 to 24% with the application's share. The other three changes were not timed apart.
 Together they lower the splitters' CPU in the copy from 45 to 52 s to 29 to 38 s.
 
+With 6 million rows the copy costs 8, 15 and 14% more than one table's, or 24 to 31% with `start` included. Those runs and the
+idle ones have only the new commit. An idle group costs about 0.08 cores more than one table, and both miss the 0.3 cores and the
+4 connections per database, 45 s after the copy.
+
 Not tried: the definition check is 40% of what a table adds to a batch. A function that claims to be `IMMUTABLE`, with the table
 as a constant, would run only when the server invalidates the plan. It would need a statement per table, after that table's lock.
 
@@ -141,6 +145,12 @@ A split of one table still reserves its connections to the shards.
 
 R20 exempts a sink under repair, and a repair can begin and end between two calls of `status`. The checker therefore reads the
 store's state in the same snapshot. A write checks its own row counts, because a later put or delete would hide a lost child.
+
+`workloads/postgresql-group.yaml` has no valid run at its full size, because each run had too short a limit. On 10 cores, three
+runs were still copying after 148 s. On 32 cores, with 118 s, one was at 96% of the copy with a lag of 8.5 s, while the host withheld
+2% of the CPU. One had cut over all shards. One completed every step and checked 551,034 operations and 2,175,373 rows, with no anomaly
+in the history, and was ended before its report. The copy took 34 s, 49 s and over 85 s, and that spread is unexplained.
+With 20,000 rows, 16 shards, 80 writes/s and six faults, a run on 3 busy cores was valid, with the time bounds ignored.
 
 ## Reference tables
 | Option | Outcome |
