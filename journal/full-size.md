@@ -164,3 +164,25 @@ It was ready 3.4 times as fast as the run before. It differs in the memory and t
 ## Hedged queries and standby slots
 The question: do [hedged queries](hedged-queries.md) lower search p99, and do six slots on the source's followers shorten the time to ready, at full size?
 One machine has no replica that is slower than the others, and no source host of its own. The run repeats the one above.
+
+It was tried twice with the built-in store and index of d2900ea6, which differ from 14ffe96e's only by the two changes. A probe added a tenth to the searches.
+**Neither attempt became ready under load, and both were much slower than the run above.** A worker was destroyed after 216 s in each.
+
+| | The run above | First attempt | Second attempt, on other source VMs |
+|---|---|---|---|
+| End | Ready after 925 s | Stopped after 10 minutes at 26%, and not checked | Ended on purpose after 33 minutes at 94% |
+| Verified rows/s | 1.3 million | 410,000 | 650,000 for 26 minutes, then about 200,000 |
+| The leader's slot time per row | About 1.0 µs | 2.4 µs | 1.4 µs |
+| The leader's admission was congested | 1% of the first 4 minutes | 20% | 3% of those 26 minutes |
+| The workers' mean steal time | 9% | 17% | 18%, and over 50% on three |
+| Windows of 4 s in which a follower used over 3.2 slots; over 4 | 32% or more; none | 17%; 8% | 15%; 7% |
+| What set the rate | Several things in turn | A slow leader | Probably each range's slowest worker, since no slots or admission were saturated for long |
+
+In the second attempt the leader handed over after 27 minutes, because its log synced slowly. Its successor then lost up to 4.8 of 8 cores to steal time.
+To end the run, `bench` was cut off from the splitters until its step failed. The split was ready about a minute after the load stopped, with no difference.
+The history of 80 million writes had no anomaly.
+
+- **Hedged queries were kept.** [Clients with and without them](hedged-queries.md#measurements) ran side by side.
+- **The six slots were reverted.** The followers seldom used more than four, so these runs show no gain. Nor do they exclude that the bursts cost the leader latency. The case that they were built for, a fast leader with quiet workers, did not occur.
+- **Wrong guess: that 925 s was the cluster's rate.** It needs quiet VMs. Of the four attempts with this size since the leader has all its slots, the other three projected or took 36 to 52 minutes.
+- A loop of MD5 did not find the slow leader: it ranked first of eight. Compression with random memory reads, for 60 s, spread eight further VMs by a factor of 1.5.

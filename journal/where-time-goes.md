@@ -2,7 +2,7 @@
 
 One run of [workloads/scale-full.yaml](../workloads/scale-full.yaml) with 14ffe96e: 1.2 billion narrow, generated rows under 40,000 writes/s.
 It had three source hosts of 8 vCPUs and 54 workers of 4, one of which was destroyed during the copy. [Capacity](../docs/capacity.md) has the method and what is not real.
-The run ended with no anomaly and served every request, but [missed the latency bounds](full-size.md#a-cycle-that-ends). The VMs share their processors, and equal runs differ by a factor of two or more.
+The run ended with no anomaly and served every request, but [missed the latency bounds](full-size.md#a-cycle-that-ends). The VMs share their processors, and equal runs differ by a factor of two or more: [two repetitions](full-size.md#hedged-queries-and-standby-slots) ran at a third and at half of this rate.
 
 ## The table
 
@@ -54,12 +54,12 @@ Each window of 4 s counts for the first of these that holds: the leader's admiss
 The rates are the rows that the leader compared. What the tasks waited for in the remaining windows was not measured. The guess is each range's slowest replica, since some worker lost about 2 of its 4 cores to steal time in the average window.
 
 ## What stands in the way of twice the limit
-That would be 720 s and 760 s. None of these changes was tried.
+That would be 720 s and 760 s. Only the second change was tried.
 
 | Obstacle | Measurement | Possible change |
 |---|---|---|
 | **The writes cost the leader more as its live layer grows,** and admission takes that from verify | Two profiles of 60 s in the second verify, with a live layer of 3.8 and 7.8 GB. Lookups rose from 59 to 85 CPU-seconds and compaction from 15 to 56. Congestion rose from 9 to 21% of the time, and verify fell from 2.3 million rows/s to 0.4 million. Over all windows of 20 s, congestion and rate have a correlation of −0.86 | Fewer sorted runs per lookup, of which there were 10 to 14. Lookups on the followers, which were half idle. Or the leader's comparison at its own rate, since today it holds up the other 290 |
-| The followers have four slots for both scans and comparisons | They were saturated for a third of the time until ready, while 41% of their cores were idle | More slots on a replica that serves no requests |
+| The followers have four slots for both scans and comparisons | They were saturated for a third of the time until ready, while 41% of their cores were idle | Six slots on a replica that serves no requests [showed no gain](full-size.md#hedged-queries-and-standby-slots) on slower VMs, where the leader or the workers set the rate, and were reverted |
 | The leader relays its own traffic | 1.2 of its 8 cores, against 1.05 for verify | None: it is these VMs' network |
 
 At the 2.2 million rows/s of its first two minutes, the second verify would have taken 550 s.
@@ -68,6 +68,6 @@ At the 2.2 million rows/s of its first two minutes, the second verify would have
 - **Steal time moves write p99 more than the copy does.** Their p99 was 155 ms before the split, while one client VM lost 2.2 cores and one follower 4.6. It was 28 ms in the 20 s after ready, when none of those hosts lost over 0.3.
   The 297 ms of the second verify came with a leader that was 79% busy.
 - **The bound of 2 s was missed only after the last cutover,** for three seconds, by writes of up to 2.7 s. One worker lost 3.2 of its 4 cores then, and led a shard. The balancer, which does not consider latency, changed 23 preferred leaders in the same 8 s, one of them three times. The samples cannot separate the two.
-- **A search stays with a slow replica.** A partition's query took 17 ms on average on the fastest node, 32 ms on the median one, and 120 ms on the slowest, with a correlation of 0.72 to steal time.
-  The two slowest nodes served 23 and 25 queries a second, and the median one 16, because a client leaves a replica only when that declines a query. A search for all accounts waits for the slowest of 32 partitions.
-  Choosing the replica by its latency, or a second request to another one, should lower p99. Each partition also had over 1,000 segments, and reading their blocks was half of a query's CPU.
+- **A search stayed with a slow replica.** A partition's query took 17 ms on average on the fastest node, 32 ms on the median one, and 120 ms on the slowest, with a correlation of 0.72 to steal time.
+  The two slowest nodes served 23 and 25 queries a second, and the median one 16, because a client left a replica only when that declined a query. A search for all accounts waits for the slowest of 32 partitions.
+  [Hedged queries](hedged-queries.md) have since lowered p99 by a sixth to a half, except while all of a partition's replicas are slow. Each partition also had over 1,000 segments, and reading their blocks was half of a query's CPU.
