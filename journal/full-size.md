@@ -180,7 +180,9 @@ It was tried twice with the built-in store and index of d2900ea6, which differ f
 
 In the second attempt the leader handed over after 27 minutes, because its log synced slowly. Its successor then lost up to 4.8 of 8 cores to steal time.
 To end the run, `bench` was cut off from the splitters until its step failed. The split was ready about a minute after the load stopped, with no difference.
-The history of 80 million writes had no anomaly.
+**From the handover on it was overloaded:** 3.8 million of 84 million writes were not served, 1.7 million had an unknown outcome, and the longest took 23 s. No write had taken 2 s before.
+Over the whole run write p99 was 10 s, lag reached 7 s, and search p99 was 414 ms for one account and 8.5 s for all, with 196 searches not served.
+`bench` checked 118 million operations and 10.9 billion stored rows: no anomaly. That includes the searches' hits, but not their totals, since the index was incomplete until the load ended.
 
 - **Hedged queries were kept.** [Clients with and without them](hedged-queries.md#measurements) ran side by side.
 - **The six slots were reverted.** The followers seldom used more than four, so these runs show no gain. Nor do they exclude that the bursts cost the leader latency. The case that they were built for, a fast leader with quiet workers, did not occur.

@@ -26,7 +26,7 @@ Wrong guess: that the delay's rule gives 5% of hedged requests under any load. W
 
 ## Measurements
 The VMs' noise [exceeds any gain between runs](full-size.md#hedged-queries-and-standby-slots). So during two full-size runs, one process on the coordinating host had 15 clients that hedged and 15 that did not.
-Each set sent 10 searches a second, a tenth of them for all accounts. No search failed. The benchmark's own 200 searches a second were hedged, which also relieved the slow hosts for the clients that were not.
+Each set sent 10 searches a second, a tenth of them for all accounts. None of them failed within its timeout of 30 s. The benchmark's own 200 searches a second were hedged, which also relieved the slow hosts for the clients that were not.
 
 | In ms, without and with hedging | One account: p50, p99 | All accounts: p50, p90, p99 | Searches for all, per set |
 |---|---|---|---|
