@@ -24,7 +24,7 @@ import (
 
 // FormatVersion is the version of the metadata schema and of the logical messages. A node refuses a store of a
 // later format, so raising it keeps the nodes of every earlier release out.
-const FormatVersion = 3
+const FormatVersion = 4
 
 // The second keys of a store's advisory locks. They are taken in the order lane, drain, shard, commit.
 const (

@@ -85,7 +85,7 @@ var LifecycleScript string
 var PrivilegesScript string
 
 // ScriptRevision must rise in each release that changes a function script or deferred.sql.
-const ScriptRevision = 2
+const ScriptRevision = 3
 
 // bodyTag is the dollar quote of the function bodies in the scripts.
 const bodyTag = "$body$"
