@@ -1,12 +1,7 @@
 package rowstore
 
 import (
-	"errors"
-	"fmt"
-	"time"
-
 	"github.com/tablesplit/tablesplit/internal/cluster/replication"
-	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 )
@@ -16,86 +11,29 @@ type applier struct {
 	*table
 	rows  workingSet
 	hints hintChecker
+	// workingSetBytes is the size from which prefetchRows defers the remaining rows.
+	workingSetBytes int64
 	// unchangedKeys is the keys whose tombstones are being collected, less those that were written since.
 	unchangedKeys map[string]struct{}
 
-	// One Apply call after another reuses these buffers.
+	// One step after another reuses these buffers.
 	key, value, patched, delta []byte
+	deferredRow                []byte
 	patcher                    rowPatcher
 	records                    []change.Record
-	// results holds the results of the current call. The proposers keep them, so it is only ever appended to.
+	// results holds the results of the current step. The proposers keep them, so it is only ever appended to.
 	results wire.Writer
-	// lastIndex is that of the current call.
+	// lastIndex is at or above the index of the current step's last entry.
 	lastIndex uint64
 	// isFilling means that the table is a shard whose copy is not complete. It will not evaluate writes soon, so it caches no row.
 	isFilling bool
-	// needsDrain means that lookups must see the current call's batch once the call ends.
+	// needsDrain means that lookups must see the current step's batch once the step ends.
 	needsDrain bool
-	// err is the first storage error of the current call.
+	// err is the first storage error of the current step.
 	err error
 }
 
-// Apply implements replication.StateMachine. Its changes go into one batch, so that a flush never contains part of an entry.
-func (t *table) Apply(commands []replication.Command, lastIndex uint64) error {
-	t.applyMutex.Lock()
-	defer t.applyMutex.Unlock()
-	if err := t.engine.getFatalError(); err != nil {
-		return err
-	}
-	return t.applier.applyCommands(commands, lastIndex)
-}
-
-func (a *applier) applyCommands(commands []replication.Command, lastIndex uint64) error {
-	start := time.Now()
-	a.lastIndex, a.isFilling = lastIndex, a.id != routing.TotalGroup && !a.state.IsComplete()
-	defer releaseBuffers(expandWriteBatches(commands))
-	pooled := a.rows.borrowBuffers()
-	a.prefetchRows(commands)
-	a.checkStorage(a.sessions.prefetchReceipts())
-	for i := 0; i < len(commands) && a.err == nil; i++ {
-		commands[i].Result, commands[i].Err = a.applyCommand(&commands[i])
-		if errors.Is(commands[i].Err, wire.ErrMalformed) {
-			// The leader decoded the command before it proposed it, and replicas of its release apply it.
-			a.checkStorage(fmt.Errorf("this release cannot decode a command: %w", commands[i].Err))
-		}
-		a.deleteVoidedReceipts()
-		a.floorSchedule.Hold.RecordResult(commands[i].Err)
-	}
-	a.rows.returnBuffers(pooled)
-	if a.err == nil {
-		a.checkStorage(a.finishApply(lastIndex))
-	}
-	a.engine.metrics.applySeconds.Observe(time.Since(start).Seconds())
-	if a.err != nil {
-		return a.engine.fail(fmt.Errorf("apply through index %d of %s: %w", lastIndex, routing.FormatGroup(a.id), a.err))
-	}
-	return nil
-}
-
-func (a *applier) finishApply(lastIndex uint64) error {
-	a.appliedIndex, a.buffers.isDirty = lastIndex, true
-	previous := a.view.Load()
-	if previous.state.Head != a.state.Head {
-		a.log.Publish()
-	}
-	if previous.namespace != a.namespace {
-		// A reader must see the removal of the rows and the new view together.
-		a.layerMutex.Lock()
-		defer a.layerMutex.Unlock()
-		a.buffers.hasNewShards = true
-		if err := a.drainBuffers(); err != nil {
-			return err
-		}
-	}
-	a.publish()
-	if a.needsDrain {
-		a.needsDrain = false
-		return a.drainBuffers()
-	}
-	return a.commitIfFull()
-}
-
-// checkStorage makes the current Apply call fail if err is not nil.
+// checkStorage makes the current step fail if err is not nil.
 func (a *applier) checkStorage(err error) {
 	if a.err == nil {
 		a.err = err

@@ -31,7 +31,8 @@ func (a *applier) applyChunk(chunk *chunkCommand, path string) error {
 	a.rowCount, a.baseRowCount = a.rowCount+int64(chunk.rowCount), a.baseRowCount+int64(chunk.rowCount)
 	a.writtenCount, a.writtenBytes = a.writtenCount+int64(chunk.rowCount), a.writtenBytes+int64(chunk.rowBytes)
 	a.engine.metrics.ingestedRows.Add(float64(chunk.rowCount))
-	a.reloadBaseRows()
+	a.buffers.highestKey = nil
+	a.rows.deferBaseRows()
 	if mutation.Enabled(mutation.Guard) {
 		a.checkStorage(a.overwriteLiveRows(chunk.Range))
 	}

@@ -31,7 +31,7 @@ func (a *applier) applyPatch(patch *change.Patch) ([]byte, error) {
 // applyLaterDelta returns a repair's row with the key's delta applied, if only that delta outranks it, or else nil.
 // Unlike a later whole row, a later delta has not corrected the wrong or missing row below it.
 func (a *applier) applyLaterDelta(row *change.Row, replaces func(change.Version) bool) (*change.Row, error) {
-	// After a reset in this Apply call, the layers still have the discarded deltas.
+	// After a reset in this step, the layers still have the discarded deltas.
 	if !a.buffers.hasDeltas.Load() || a.namespace != a.view.Load().namespace {
 		return nil, nil
 	}

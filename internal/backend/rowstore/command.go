@@ -31,6 +31,10 @@ const (
 	commandUpgradeFormat                               // number: deltaFormatVersion
 )
 
+func isCommandOfKind(command []byte, kind commandKind) bool {
+	return len(command) > 0 && commandKind(command[0]) == kind
+}
+
 func encodeCommand(kind commandKind, message wire.Message) []byte {
 	out := wire.Writer{Buffer: []byte{byte(kind)}}
 	message.Encode(&out)

@@ -12,7 +12,7 @@ import (
 const (
 	// minCompressedBytes is the size from which a batch is compressed. Each of three Raft logs then writes about half as much.
 	minCompressedBytes = 2 << 10
-	// maxWriteBatchRatio bounds the memory of an Apply call, which Raft limits by the compressed size.
+	// maxWriteBatchRatio bounds the rows behind the bytes by which a leader limits its backlog and paces an import.
 	maxWriteBatchRatio = 8
 )
 
@@ -52,30 +52,44 @@ func decompressBatch(buffer *wire.Writer, body []byte) (err error) {
 	return nil
 }
 
-// expandWriteBatches replaces each well-formed commandCompressedWriteBatch with its commandWriteBatch, whose keys
-// prefetchRows needs. The replacements are valid until their buffers go to releaseBuffers.
-func expandWriteBatches(commands []replication.Command) (buffers []*wire.Writer) {
-	for i := range commands {
-		data := commands[i].Data
-		if len(data) == 0 || commandKind(data[0]) != commandCompressedWriteBatch {
-			continue
+// getDecompressedBytes returns the size that command has when it is applied.
+func getDecompressedBytes(command []byte) int {
+	if isCommandOfKind(command, commandCompressedBatch) || isCommandOfKind(command, commandCompressedWriteBatch) {
+		if size, err := minlz.DecodedLen(command[1:]); err == nil && size <= minlz.MaxBlockSize {
+			return 1 + size
 		}
-		size, err := minlz.DecodedLen(data[1:])
-		if err != nil || size > minlz.MaxBlockSize {
+	}
+	return len(command)
+}
+
+// expandedCommand is a command whose Data is in buffer until restoreWriteBatches.
+type expandedCommand struct {
+	command    *replication.Command
+	compressed []byte
+	buffer     *wire.Writer
+}
+
+// expandWriteBatches replaces each well-formed commandCompressedWriteBatch with its commandWriteBatch, whose keys
+// prefetchRows needs.
+func expandWriteBatches(commands []replication.Command) (expanded []expandedCommand) {
+	for i := range commands {
+		compressed := commands[i].Data
+		if !isCommandOfKind(compressed, commandCompressedWriteBatch) {
 			continue
 		}
 		buffer := bufferPool.Get().(*wire.Writer)
-		buffers = append(buffers, buffer)
-		buffer.Buffer = slices.Grow(append(buffer.Buffer[:0], byte(commandWriteBatch)), size)
-		if expanded, err := minlz.AppendDecoded(buffer.Buffer, data[1:]); err == nil {
-			commands[i].Data = expanded
+		expanded = append(expanded, expandedCommand{&commands[i], compressed, buffer})
+		buffer.Buffer = append(slices.Grow(buffer.Buffer[:0], getDecompressedBytes(compressed)), byte(commandWriteBatch))
+		if data, err := minlz.AppendDecoded(buffer.Buffer, compressed[1:]); err == nil {
+			commands[i].Data = data
 		}
 	}
-	return buffers
+	return expanded
 }
 
-func releaseBuffers(buffers []*wire.Writer) {
-	for _, buffer := range buffers {
-		bufferPool.Put(buffer)
+func restoreWriteBatches(expanded []expandedCommand) {
+	for _, batch := range expanded {
+		batch.command.Data = batch.compressed
+		bufferPool.Put(batch.buffer)
 	}
 }

@@ -82,12 +82,12 @@ func TestReplayIsDeterministic(t *testing.T) {
 	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			replaySchedule(t, generateSchedule(t, seed, 600), rand.New(rand.NewPCG(seed, 1)))
+			replaySchedule(t, generateSchedule(t, seed, 600), rand.New(rand.NewPCG(seed, 1)), func(*testReplica) {})
 		})
 	}
 }
 
-func replaySchedule(t *testing.T, s *schedule, random *rand.Rand) {
+func replaySchedule(t *testing.T, s *schedule, random *rand.Rand, configure func(*testReplica)) {
 	leader := startReplica(t, 0)
 	leader.engine.stop()
 	leader.engine.workers.Wait()
@@ -104,6 +104,7 @@ func replaySchedule(t *testing.T, s *schedule, random *rand.Rand) {
 		// The test runs the collector itself.
 		replica.engine.stop()
 		replica.engine.workers.Wait()
+		configure(replica)
 		if replica.AppliedIndex() < durableIndex {
 			t.Fatalf("the applied index is %d after a power loss, but %d was reported durable", replica.AppliedIndex(), durableIndex)
 		}

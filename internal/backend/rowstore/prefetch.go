@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/replication"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -18,10 +19,10 @@ const (
 	maxLookupWorkers = 16
 )
 
-// prefetchRows loads every row that commands will read. A malformed command fails when it is applied.
+// prefetchRows loads the rows that commands will read. A malformed command fails when it is applied.
 func (a *applier) prefetchRows(commands []replication.Command) {
-	// A chunk changes rows without putRow, so it ends every earlier hint. That includes the hints of its own call:
-	// reloadBaseRows needs this replica's isLive, and the leader may have collected a tombstone that is still here.
+	// A chunk changes rows without putRow, so it ends every earlier hint. That includes the hints of its own step:
+	// deferBaseRows needs this replica's isLive, and the leader may have collected a tombstone that is still here.
 	if slices.ContainsFunc(commands, isChunkCommand) {
 		a.hints.floor = a.lastIndex
 	}
@@ -32,31 +33,41 @@ func (a *applier) prefetchRows(commands []replication.Command) {
 	}
 	s := &a.rows
 	s.misses = s.misses[:0]
+	freeBytes := a.workingSetBytes
 	for i := range s.rows {
-		row := &s.rows[i]
-		if row.isHinted {
-			continue
-		}
-		if row.stored, row.isLive = a.engine.rowCache.Get(row.stored, a.namespace, row.key); row.isLive {
-			continue
-		}
-		if a.checkStorage(a.buffers.readRow(row)); row.isLive {
-			continue
-		}
-		highestKey, err := a.buffers.getHighestKey(a.generation)
-		if a.checkStorage(err); bytes.Compare(row.key, highestKey) <= 0 {
-			s.misses = append(s.misses, int32(i))
+		switch row := &s.rows[i]; {
+		case row.isHinted:
+		case freeBytes <= 0:
+			row.deferLoad()
+		default:
+			if !a.loadFromMemory(row) {
+				s.misses = append(s.misses, i)
+			}
+			freeBytes -= int64(len(row.stored) + len(row.delta))
 		}
 	}
 	if len(s.rows) > 0 {
 		a.engine.metrics.cacheHits.Add(float64(len(s.rows) - len(s.misses)))
 		a.engine.metrics.cacheMisses.Add(float64(len(s.misses)))
-		a.checkStorage(a.loadMisses())
+		a.checkStorage(a.loadMisses(freeBytes))
 	}
 }
 
+// loadFromMemory reports whether it has loaded row. Otherwise rowLookup.readRow completes it.
+func (a *applier) loadFromMemory(row *workingRow) bool {
+	if row.stored, row.isLive = a.engine.rowCache.Get(row.stored, a.namespace, row.key); row.isLive {
+		return true
+	}
+	if a.checkStorage(a.buffers.readRow(row)); row.isLive {
+		return true
+	}
+	highestKey, err := a.buffers.getHighestKey(a.generation)
+	a.checkStorage(err)
+	return bytes.Compare(row.key, highestKey) > 0
+}
+
 func isChunkCommand(command replication.Command) bool {
-	return len(command.Data) > 0 && commandKind(command.Data[0]) == commandChunk
+	return isCommandOfKind(command.Data, commandChunk)
 }
 
 func (a *applier) addReadKeys(kind commandKind, body []byte) {
@@ -69,7 +80,7 @@ func (a *applier) addReadKeys(kind commandKind, body []byte) {
 		if shard, err := decodeWriteCommand(body, &hint, &write); err == nil {
 			a.sessions.addReadSession(shard, write.Request)
 			a.sessions.addReadSession(shard, write.Attempt)
-			// The hint may be of an index within this call. It is right for the first command that reads the key even
+			// The hint may be of an index within this step. It is right for the first command that reads the key even
 			// so, because only such commands see the entry, and every change to the row before that one replaces it.
 			if row := a.rows.add(write.Key, getNeededPart(&write)); row != nil && a.hints.isCurrent(write.Key, &hint) {
 				row.stored, row.isLive, row.isHinted = append(row.stored, hint.stored...), hint.isLive, true
@@ -90,10 +101,11 @@ func (a *applier) addReadKeys(kind commandKind, body []byte) {
 	}
 }
 
-// loadMisses reads the rows that the cache lacks from the layers.
-func (a *applier) loadMisses() error {
+// loadMisses reads the rows that the cache lacks from the layers, and defers those after the first maxBytes.
+func (a *applier) loadMisses(maxBytes int64) error {
 	s := &a.rows
-	slices.SortFunc(s.misses, func(x, y int32) int { return bytes.Compare(s.rows[x].key, s.rows[y].key) })
+	slices.SortFunc(s.misses, func(x, y int) int { return bytes.Compare(s.rows[x].key, s.rows[y].key) })
+	var byteCount atomic.Int64
 	return runLookups(len(s.misses), func(start, end int) error {
 		lookup, err := a.openLookup(&a.progress, end-start > 1)
 		if err != nil {
@@ -101,7 +113,13 @@ func (a *applier) loadMisses() error {
 		}
 		defer lookup.close()
 		for i := start; i < end && err == nil; i++ {
-			err = lookup.readRow(&s.rows[s.misses[i]])
+			if row := &s.rows[s.misses[i]]; byteCount.Load() >= maxBytes {
+				row.deferLoad()
+			} else {
+				err = lookup.readRow(row)
+				// A part of a row keeps the memory of the whole.
+				byteCount.Add(int64(cap(row.stored)))
+			}
 		}
 		return err
 	})
@@ -122,22 +140,29 @@ func runLookups(count int, lookUp func(start, end int) error) error {
 	return errors.Join(errs...)
 }
 
-// reloadBaseRows updates the working set after an ingest.
-func (a *applier) reloadBaseRows() {
-	a.buffers.highestKey = nil
-	for i := range a.rows.rows {
-		if row := &a.rows.rows[i]; !row.isLive {
-			var err error
-			a.key = appendBaseKey(a.key[:0], a.id, a.generation, row.key)
-			row.stored, _, err = readValue(a.engine.base, row.stored[:0], a.key)
-			a.checkStorage(err)
-		}
+// getWorkingRow returns the row of a prefetched key, which is valid until the next call or putRow,
+// and the entry to pass to putRow.
+func (a *applier) getWorkingRow(key []byte) (*workingRow, change.Row) {
+	index, _ := a.rows.locate(key)
+	entry, row := &a.rows.rows[index], change.Row{Key: key}
+	stored := entry.stored
+	if entry.isDeferred {
+		stored, entry = a.readDeferredRow(key, entry.part), nil
 	}
+	a.checkStorage(decodeStoredRow(stored, &row))
+	return entry, row
 }
 
-// getWorkingRow returns the entry of a prefetched key, and its row, which aliases the entry.
-func (a *applier) getWorkingRow(key []byte) (*workingRow, change.Row) {
-	entry, row := a.rows.find(key), change.Row{Key: key}
-	a.checkStorage(decodeStoredRow(entry.stored, &row))
-	return entry, row
+func (a *applier) readDeferredRow(key []byte, part rowPart) []byte {
+	row := workingRow{key: key, part: part, stored: a.deferredRow[:0]}
+	if !a.loadFromMemory(&row) {
+		lookup, err := a.openLookup(&a.progress, false)
+		if err == nil {
+			err = lookup.readRow(&row)
+			lookup.close()
+		}
+		a.checkStorage(err)
+	}
+	a.deferredRow = row.stored
+	return row.stored
 }

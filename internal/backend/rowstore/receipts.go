@@ -58,7 +58,7 @@ type receiptStore struct {
 	// misses is the sessions to prefetch from the overflow, and prefetched is the result, with a zero entry for none.
 	misses     []sessionKey
 	prefetched map[sessionKey]sessionEntry
-	// voidedShards has the shards whose stored overflow the current Apply call deletes once it ends.
+	// voidedShards has the shards whose stored overflow the current step deletes once it ends.
 	voidedShards []int
 	// journal is the changes to entries that are not committed yet.
 	journal wire.Writer

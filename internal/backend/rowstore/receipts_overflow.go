@@ -124,7 +124,7 @@ func (s *receiptStore) readOverflow(key sessionKey) (sessionEntry, error) {
 	return sessionEntry{}, nil
 }
 
-// addReadSession notes a session whose receipt this Apply call will look for in the overflow.
+// addReadSession notes a session whose receipt this step will look for in the overflow.
 func (s *receiptStore) addReadSession(shard int, request change.RequestID) {
 	if key := (sessionKey{request.Session, uint32(shard)}); !request.IsZero() && s.mayHaveOverflowed(key) {
 		if _, found := s.entries[key]; !found {
@@ -133,7 +133,7 @@ func (s *receiptStore) addReadSession(shard int, request change.RequestID) {
 	}
 }
 
-// prefetchReceipts reads the noted sessions' receipts in parallel. The write buffers do not change until the call ends.
+// prefetchReceipts reads the noted sessions' receipts in parallel. The write buffers do not change until the step ends.
 func (s *receiptStore) prefetchReceipts() error {
 	clear(s.prefetched)
 	s.voidedShards = nil

@@ -32,6 +32,8 @@ func (g followerGroup) IsLeader() bool { return false }
 type testReplica struct {
 	*table
 	t testing.TB
+	// joinsEntries makes applyEntries put the commands between two chunks into one entry.
+	joinsEntries bool
 }
 
 // testEntry is a Raft entry with one command.
@@ -63,8 +65,13 @@ func (r *testReplica) applyEntries(entries ...testEntry) []replication.Command {
 	commands, index := make([]replication.Command, len(entries)), r.AppliedIndex()
 	for i, entry := range entries {
 		index++
-		if commands[i].Data = entry.command; len(entry.attachment) > 0 {
+		if commands[i].Index, commands[i].Data = index, entry.command; len(entry.attachment) > 0 {
 			commands[i].AttachmentPath = r.writeAttachment(index, entry.attachment)
+		}
+	}
+	for i := len(commands) - 2; i >= 0 && r.joinsEntries; i-- {
+		if !isChunkCommand(commands[i]) && !isChunkCommand(commands[i+1]) {
+			commands[i].Index = commands[i+1].Index
 		}
 	}
 	requireNoError(r.t, r.Apply(commands, index))

@@ -11,14 +11,14 @@ import (
 )
 
 // extent is a part of rowBuffer.data.
-type extent struct{ start, end uint32 }
+type extent struct{ start, end int }
 
 func (e extent) isEmpty() bool { return e.start == e.end }
 
 // bufferedRow is the net change to one key. The commit stores the first of delta and stored that is not empty.
 type bufferedRow struct {
 	key extent
-	// stored is the whole row or tombstone, which includes delta. It is empty if the writer did not have the row.
+	// stored is the whole row or tombstone, which includes delta. Beside a delta it only saves a lookup, and may be empty.
 	stored, delta extent
 	// deletesDelta means that the live layer may have a delta that stored supersedes.
 	deletesDelta bool
@@ -29,15 +29,17 @@ type rowBuffer struct {
 	data []byte
 	rows []bufferedRow
 	// indexes maps a key's hash, or the next free number after a collision, to an index in rows.
-	indexes    map[uint64]int32
+	indexes    map[uint64]int
 	highestKey extent
 	order      []sortedRow
+	// compactedBytes is the length of data after the last compactData.
+	compactedBytes int
 }
 
 // sortedRow is an index in rows, with the first 8 bytes of its key.
 type sortedRow struct {
 	prefix uint64
-	index  int32
+	index  int
 }
 
 func (b *rowBuffer) getBytes(part extent) []byte { return b.data[part.start:part.end] }
@@ -45,7 +47,24 @@ func (b *rowBuffer) getBytes(part extent) []byte { return b.data[part.start:part
 func (b *rowBuffer) appendBytes(data []byte) extent {
 	start := len(b.data)
 	b.data = append(b.data, data...)
-	return extent{uint32(start), uint32(len(b.data))}
+	return extent{start, len(b.data)}
+}
+
+// compactData drops the bytes that later changes have replaced, if data has minBytes and has doubled since it last did.
+// So the size of data depends on the rows' net changes, and not on how often they were changed.
+func (b *rowBuffer) compactData(minBytes int) {
+	if len(b.data) <= max(minBytes, 2*b.compactedBytes) {
+		return
+	}
+	previous := b.data
+	b.data = make([]byte, 0, minBytes)
+	movePart := func(part extent) extent { return b.appendBytes(previous[part.start:part.end]) }
+	b.highestKey = movePart(b.highestKey)
+	for i := range b.rows {
+		row := &b.rows[i]
+		row.key, row.stored, row.delta = movePart(row.key), movePart(row.stored), movePart(row.delta)
+	}
+	b.compactedBytes = len(b.data)
 }
 
 // findRow returns the row with key, or nil and the map key at which to add it.
@@ -66,7 +85,7 @@ func (b *rowBuffer) addRow(key []byte, hash uint64) *bufferedRow {
 	if bytes.Compare(key, b.getBytes(b.highestKey)) > 0 {
 		b.highestKey = row.key
 	}
-	b.indexes[hash], b.rows = int32(len(b.rows)), append(b.rows, row)
+	b.indexes[hash], b.rows = len(b.rows), append(b.rows, row)
 	return &b.rows[len(b.rows)-1]
 }
 
@@ -77,7 +96,7 @@ func (b *rowBuffer) writeToBatch(batch *pebble.Batch, group uint32) {
 	for i := range b.rows {
 		var prefix [8]byte
 		copy(prefix[:], b.getBytes(b.rows[i].key))
-		b.order = append(b.order, sortedRow{binary.BigEndian.Uint64(prefix[:]), int32(i)})
+		b.order = append(b.order, sortedRow{binary.BigEndian.Uint64(prefix[:]), i})
 	}
 	slices.SortFunc(b.order, func(x, y sortedRow) int {
 		if x.prefix != y.prefix {
@@ -105,8 +124,8 @@ func (b *rowBuffer) writeToBatch(batch *pebble.Batch, group uint32) {
 // reset empties the buffer, and keeps its memory unless that is above maxRetainedBytes.
 func (b *rowBuffer) reset(maxRetainedBytes int) {
 	if b.indexes == nil || cap(b.data) > maxRetainedBytes {
-		*b = rowBuffer{indexes: map[uint64]int32{}}
+		*b = rowBuffer{indexes: map[uint64]int{}}
 	}
-	b.data, b.rows, b.highestKey = b.data[:0], b.rows[:0], extent{}
+	b.data, b.rows, b.highestKey, b.compactedBytes = b.data[:0], b.rows[:0], extent{}, 0
 	clear(b.indexes)
 }

@@ -74,7 +74,7 @@ func (t *table) servePropose(command []byte, reply func([]byte, error)) {
 			t.group.ProposeAsync(command, reply)
 		}
 	default:
-		t.group.ProposeAsync(command, reply)
+		t.group.ProposeCompressedAsync(command, getDecompressedBytes(command), reply)
 	}
 }
 

@@ -24,6 +24,7 @@ type consensus interface {
 	IsLeader() bool
 	CheckLeader() error
 	ProposeAsync(command []byte, done func(result []byte, err error))
+	ProposeCompressedAsync(command []byte, decompressedBytes int, done func(result []byte, err error))
 	Propose(ctx context.Context, command []byte) ([]byte, error)
 	ProposeAttachment(ctx context.Context, command, attachment []byte) ([]byte, error)
 	ProposeRemoteAttachment(ctx context.Context, command []byte, remote replication.RemoteAttachment) ([]byte, error)
@@ -78,6 +79,7 @@ func (e *Engine) openTable(group consensus) (*table, error) {
 	t.durable.Store(&progress{})
 	t.buffers.initialize(t)
 	t.applier = applier{table: t, patcher: rowPatcher{schema: e.options.Schema}}
+	t.applier.workingSetBytes = t.scaleToShards(e.options.MemoryBytes/workingSetDivisor, minWorkingSetBytes)
 	t.fences.table, t.supervisor.table, t.collector.table = t, t, t
 	t.staging = stagingArea{engine: e, group: t.id, directory: t.getPath("staging"), logDirectory: t.getPath("log")}
 	t.applyMutex.Lock()

@@ -10,12 +10,15 @@ import (
 )
 
 const (
-	// The working set keeps buffers between Apply calls up to these sizes.
+	// The working set keeps buffers between steps up to these sizes.
 	maxRetainedRows     = 4096
 	maxRetainedRowBytes = 4096
+	// A step loads up to 1/workingSetDivisor of Options.MemoryBytes ahead. A shard gets a share, and at least minWorkingSetBytes.
+	workingSetDivisor  = 32
+	minWorkingSetBytes = 1 << 20
 )
 
-// workingRow is the current state of a row that a command of this Apply call reads.
+// workingRow is the current state of a row that a command of this step reads.
 type workingRow struct {
 	key []byte
 	// stored is the row's encoding, or empty if there is neither row nor tombstone.
@@ -28,7 +31,11 @@ type workingRow struct {
 	part rowPart
 	// isHinted means that stored came from a rowHint, and need not be loaded.
 	isHinted bool
+	// isDeferred means that the entry has only key and part. Each command that needs the row then reads it by itself.
+	isDeferred bool
 }
+
+func (w *workingRow) deferLoad() { *w = workingRow{key: w.key, part: w.part, isDeferred: true} }
 
 // applyDelta keeps the entry current after a stream has patched its row.
 func (w *workingRow) applyDelta(patcher *rowPatcher, delta []byte) (err error) {
@@ -44,17 +51,17 @@ func (w *workingRow) applyDelta(patcher *rowPatcher, delta []byte) (err error) {
 	return err
 }
 
-// workingSet is the rows that one Apply call reads. They are loaded before the first command,
-// in parallel, and putRow keeps them current while the call's batch is not yet readable.
+// workingSet is the rows that one step reads. As many as fit are loaded before the first command,
+// in parallel, and putRow keeps those current.
 type workingSet struct {
 	rows []workingRow
 	// indexes maps a key's hash, or the next free number after a collision, to an index in rows.
-	indexes map[uint64]int32
-	misses  []int32
+	indexes map[uint64]int
+	misses  []int
 }
 
 // locate returns the key's index in rows, or -1 and the map key at which to add it.
-func (s *workingSet) locate(key []byte) (int32, uint64) {
+func (s *workingSet) locate(key []byte) (int, uint64) {
 	for hash := xxh3.Hash(key); ; hash++ {
 		index, found := s.indexes[hash]
 		if !found {
@@ -66,11 +73,12 @@ func (s *workingSet) locate(key []byte) (int32, uint64) {
 	}
 }
 
+// find returns the entry that a change to key must keep current, or nil.
 func (s *workingSet) find(key []byte) *workingRow {
 	if len(s.rows) == 0 {
 		return nil
 	}
-	if index, _ := s.locate(key); index >= 0 {
+	if index, _ := s.locate(key); index >= 0 && !s.rows[index].isDeferred {
 		return &s.rows[index]
 	}
 	return nil
@@ -87,9 +95,9 @@ func (s *workingSet) add(key []byte, part rowPart) *workingRow {
 		return nil
 	}
 	if s.indexes == nil {
-		s.indexes = map[uint64]int32{}
+		s.indexes = map[uint64]int{}
 	}
-	s.indexes[hash] = int32(len(s.rows))
+	s.indexes[hash] = len(s.rows)
 	if len(s.rows) == cap(s.rows) {
 		s.rows = append(s.rows, workingRow{})
 	} else {
@@ -103,11 +111,21 @@ func (s *workingSet) add(key []byte, part rowPart) *workingRow {
 // forgetValues makes every row absent.
 func (s *workingSet) forgetValues() {
 	for i := range s.rows {
-		s.rows[i].stored, s.rows[i].isLive = s.rows[i].stored[:0], false
+		row := &s.rows[i]
+		row.stored, row.isLive, row.isDeferred = row.stored[:0], false, false
 	}
 }
 
-// workingSetPool shares the buffers among the tables. A set per table would keep the size of that table's largest Apply call.
+// deferBaseRows follows an ingest, which may have changed each row that is not live.
+func (s *workingSet) deferBaseRows() {
+	for i := range s.rows {
+		if !s.rows[i].isLive {
+			s.rows[i].deferLoad()
+		}
+	}
+}
+
+// workingSetPool shares the buffers among the tables. A set per table would keep the size of that table's largest step.
 var workingSetPool = sync.Pool{New: func() any { return new(workingSet) }}
 
 // borrowBuffers fills the empty set s from the pool. Its result goes to returnBuffers.

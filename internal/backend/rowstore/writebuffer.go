@@ -23,10 +23,10 @@ const (
 	// maxBacklogFactor is how many times that size a buffer may reach while the previous one is being committed.
 	maxBacklogFactor = 4
 	// bufferedRowBytes is the memory of a buffered row besides its data.
-	bufferedRowBytes = 64
+	bufferedRowBytes = 80
 )
 
-// writeBuffer is the changes to the live layer of whole Apply calls.
+// writeBuffer is the changes to the live layer of whole steps.
 type writeBuffer struct {
 	// batch has every change but those in rows, and takes effect before them.
 	batch *pebble.Batch
@@ -36,7 +36,7 @@ type writeBuffer struct {
 }
 
 // writeBuffers is a table's way into the live layer. Inserting into the memtable costs as much as the rest of a write,
-// and each commit also carries the table's progress. So the holder of applyMutex collects many Apply calls in active,
+// and each commit also carries the table's progress. So the holder of applyMutex collects many steps in active,
 // while another goroutine commits sealed. A lookup tries the row cache, then the buffers, and then the layers.
 type writeBuffers struct {
 	engine                     *Engine
@@ -114,7 +114,10 @@ func (b *writeBuffers) deleteKey(space keySpace, key []byte) {
 	_ = b.active.batch.Delete(b.key, nil)
 }
 
+func (b *writeBuffers) getBacklogBytes() int { return maxBacklogFactor * b.commitBytes }
+
 func (b *writeBuffers) getActiveRow(key []byte) *bufferedRow {
+	b.active.rows.compactData(2 * b.getBacklogBytes())
 	row, hash := b.active.rows.findRow(key)
 	if row != nil {
 		return row
@@ -132,6 +135,7 @@ func (b *writeBuffers) putRow(key, stored []byte) {
 }
 
 // putDelta applies delta to an existing row. stored is the result, or empty if the caller does not have the row.
+// The result may be far larger than delta, so it is buffered only if it replaces a whole row or the buffer has room.
 func (b *writeBuffers) putDelta(key, delta, stored []byte) (err error) {
 	row, rows := b.getActiveRow(key), &b.active.rows
 	if row.stored.isEmpty() || !row.delta.isEmpty() {
@@ -141,6 +145,10 @@ func (b *writeBuffers) putDelta(key, delta, stored []byte) (err error) {
 		if row.delta = rows.appendBytes(b.delta); bytes.Compare(key, b.highestDeltaKey) > 0 {
 			b.highestDeltaKey = append(b.highestDeltaKey[:0], key...)
 			b.hasDeltas.Store(true)
+		}
+		if len(rows.data)+max(len(stored), len(rows.getBytes(row.stored))) > b.getBacklogBytes() {
+			row.stored = extent{}
+			return nil
 		}
 	}
 	if len(stored) == 0 {
@@ -189,11 +197,18 @@ func (b *writeBuffers) readRow(entry *workingRow) (err error) {
 	return err
 }
 
+func (b *writeBuffers) getActiveBytes() int {
+	return b.active.batch.Len() + len(b.active.rows.data) + bufferedRowBytes*len(b.active.rows.rows)
+}
+
 // isFull reports whether a commit is due. journalBytes will be added to the active buffer.
 func (b *writeBuffers) isFull(journalBytes int) bool {
-	size := b.active.batch.Len() + len(b.active.rows.data) + bufferedRowBytes*len(b.active.rows.rows) + journalBytes
-	return size >= b.commitBytes && (!b.isCommitting() || size >= maxBacklogFactor*b.commitBytes)
+	size := b.getActiveBytes() + journalBytes
+	return size >= b.commitBytes && (!b.isCommitting() || size >= b.getBacklogBytes())
 }
+
+// isOverfull reports whether the current step must end with its current entry.
+func (b *writeBuffers) isOverfull() bool { return b.getActiveBytes() >= 2*b.getBacklogBytes() }
 
 func (b *writeBuffers) isCommitting() bool {
 	select {

@@ -166,6 +166,9 @@ func (a *applier) decodeJobs(jobs []applyJob) (lastIndex uint64, byteCount int, 
 				if a.commands, err = appendEntryCommands(a.commands, entry); err != nil {
 					return lastIndex, 0, fmt.Errorf("this release cannot decode the entry: %w", err)
 				}
+				for i := offset; i < len(a.commands); i++ {
+					a.commands[i].Index = lastIndex
+				}
 				if reference, found := findAttachment(entry); found {
 					if a.commands[offset].AttachmentPath, err = attachments.getVerifiedPath(reference); err != nil {
 						return lastIndex, 0, err

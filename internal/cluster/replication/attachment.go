@@ -73,7 +73,7 @@ func (g *Group) proposeOffer(
 		return nil, failure.New(failure.Unavailable, "store the attachment of group %d: %v", g.id, err)
 	}
 	return waitForResult(ctx, g.host, func(done func([]byte, error)) {
-		g.enqueueProposal(command, &reference, func(result []byte, err error) {
+		g.enqueueProposal(command, len(command), &reference, func(result []byte, err error) {
 			store.release([]attachment{reference})
 			done(result, err)
 		})

@@ -30,6 +30,8 @@ type proposal struct {
 	cost      int64
 	isFull    bool
 	id        entryID
+	// expansionBytes is what decompression adds to the commands in data.
+	expansionBytes int
 }
 
 var proposalPool = sync.Pool{New: func() any { return new(proposal) }}
@@ -38,7 +40,13 @@ var proposalPool = sync.Pool{New: func() any { return new(proposal) }}
 // after a majority has synced it. It never blocks. NotLeader, Overloaded and
 // TooLarge mean that the command was not applied; OutcomeUnknown means that it may be.
 func (g *Group) ProposeAsync(command []byte, done func(result []byte, err error)) {
-	g.enqueueProposal(command, nil, done)
+	g.enqueueProposal(command, len(command), nil, done)
+}
+
+// ProposeCompressedAsync is ProposeAsync for a command that has decompressedBytes when it is applied.
+// That size counts towards the limits of its entry and of the pending proposals.
+func (g *Group) ProposeCompressedAsync(command []byte, decompressedBytes int, done func(result []byte, err error)) {
+	g.enqueueProposal(command, max(decompressedBytes, len(command)), nil, done)
 }
 
 // Propose is ProposeAsync that waits. If ctx ends first, the error is OutcomeUnknown.
@@ -63,7 +71,7 @@ func (g *Group) checkProposal(command []byte) error {
 	return nil
 }
 
-func (g *Group) enqueueProposal(command []byte, reference *attachment, done func([]byte, error)) {
+func (g *Group) enqueueProposal(command []byte, decompressedBytes int, reference *attachment, done func([]byte, error)) {
 	if err := g.checkProposal(command); err != nil {
 		done(nil, err)
 		return
@@ -81,8 +89,9 @@ func (g *Group) enqueueProposal(command []byte, reference *attachment, done func
 	last := g.proposals[len(g.proposals)-1]
 	last.data.Bytes(command)
 	last.callbacks = append(last.callbacks, done)
-	last.isFull = reference != nil || len(last.data.Buffer) >= fullEntryBytes
-	cost := int64(len(command)) + commandOverheadBytes
+	last.expansionBytes += decompressedBytes - len(command)
+	last.isFull = reference != nil || len(last.data.Buffer)+last.expansionBytes >= fullEntryBytes
+	cost := int64(decompressedBytes) + commandOverheadBytes
 	last.cost += cost
 	g.addPendingBytes(cost)
 	isFull := last.isFull

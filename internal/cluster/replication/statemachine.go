@@ -4,6 +4,8 @@ import "io"
 
 // Command is one committed proposal.
 type Command struct {
+	// Index is that of the command's entry.
+	Index uint64
 	// Data is immutable and may be retained.
 	Data []byte
 	// AttachmentPath names a synced file in Options.FS, or is empty. The file is
@@ -23,7 +25,8 @@ type StateMachine interface {
 	AppliedIndex() uint64
 	// Apply executes the commands of whole entries up to lastIndex, in order.
 	// commands may be empty, and the slice is reused after Apply returns. An
-	// error stops the host.
+	// error stops the host. Only the encoded size of a call is bounded, so a
+	// state machine whose commands expand must divide it between entries.
 	Apply(commands []Command, lastIndex uint64) error
 	// DurableIndex is the highest lastIndex that survives a power loss. The log
 	// is compacted only up to it.

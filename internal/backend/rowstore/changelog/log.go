@@ -16,8 +16,9 @@ import (
 const (
 	// blockBytes is the size at which a block is sealed, compressed and written.
 	blockBytes = 128 << 10
-	// maxUnwrittenBlocks is the backlog at which Append writes blocks itself, which bounds memory on a slow disk.
-	maxUnwrittenBlocks = 256
+	// Append writes blocks itself at a backlog of twice Options.MemoryBytes, or minBacklogBytes if that is more.
+	// That bounds memory on a slow disk.
+	minBacklogBytes = 8 * blockBytes
 )
 
 // Options configures a Log.
@@ -47,6 +48,9 @@ type block struct {
 
 func (b *block) getLastPosition() uint64 { return b.after + uint64(len(b.ends)) }
 
+// getMemoryBytes returns about the memory of a sealed block, which is far above blockBytes if its last record is wide.
+func (b *block) getMemoryBytes() int { return max(len(b.data), blockBytes) }
+
 // getPreviousPosition returns the last position of the block before. That is below after if b starts with a jump.
 func (b *block) getPreviousPosition() uint64 {
 	var first change.Record
@@ -69,6 +73,8 @@ type Log struct {
 	blocks       []*block
 	writtenCount int
 	spare        *block
+	// writtenBytes and unwrittenBytes are the memory of the sealed blocks.
+	writtenBytes, unwrittenBytes int
 	// openedAt is when the open block got its first record.
 	openedAt  time.Time
 	isWriting bool
@@ -119,7 +125,7 @@ func (l *Log) Append(record *change.Record) {
 			go l.writeInBackground()
 		}
 	}
-	isBacklogged := len(l.blocks)-l.writtenCount > maxUnwrittenBlocks
+	isBacklogged := l.unwrittenBytes > max(2*l.options.MemoryBytes, minBacklogBytes)
 	l.mutex.Unlock()
 	if isBacklogged {
 		l.writeInBackground()
@@ -132,6 +138,7 @@ func (l *Log) sealBlock() {
 	if len(open.ends) == 0 {
 		return
 	}
+	l.unwrittenBytes += open.getMemoryBytes()
 	next := l.spare
 	if l.spare = nil; next == nil {
 		next = &block{}
@@ -199,7 +206,10 @@ func (l *Log) writeSealedBlocks() error {
 		}
 
 		l.mutex.Lock()
-		for l.writtenCount++; l.writtenCount > l.options.MemoryBytes/blockBytes; l.writtenCount-- {
+		l.unwrittenBytes -= sealed.getMemoryBytes()
+		l.writtenBytes += sealed.getMemoryBytes()
+		for l.writtenCount++; l.writtenBytes > l.options.MemoryBytes; l.writtenCount-- {
+			l.writtenBytes -= l.blocks[0].getMemoryBytes()
 			if cap(l.blocks[0].data) <= 2*blockBytes {
 				l.spare = l.blocks[0]
 			}
