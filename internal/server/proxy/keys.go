@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
@@ -126,7 +127,16 @@ func (s *session) findNamedShard(found *subject) (shard int, isNamed bool, err e
 	if key = cmp.Or(key, s.getSettings().shardKey); !isNamed && key == "" {
 		return 0, false, nil
 	}
-	normalized, isValid := s.proxy.source.Catalog.GetRouting().NormalizeKey(key)
+	catalog := s.proxy.source.Catalog.GetRouting()
+	normalized, isValid := catalog.NormalizeKey(key)
+	if s.getEnvironment().HasOtherEncoding && strings.ContainsFunc(key, func(r rune) bool { return r >= utf8.RuneSelf }) {
+		query := "SELECT " + route.EncodeText("$1::pg_catalog.text")
+		values, err := s.runQuery(destination{side: s.getCurrentSide()}, query, key)
+		if err != nil {
+			return 0, false, err
+		}
+		normalized, isValid = catalog.DecodeKey(values[0])
+	}
 	if !isValid {
 		const invalidParameterValue = "22023"
 		return 0, false, statementError{pgwire.NewError(invalidParameterValue,

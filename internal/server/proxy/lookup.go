@@ -325,11 +325,11 @@ func (s *session) queryShards(chosen destination, lookup *route.RowLookup) (shar
 	return shards, len(keys), err
 }
 
-// computeShards takes shard keys as a server has printed them.
+// computeShards takes the results of route.RowLookup.BuildQuery.
 func (p *Proxy) computeShards(keys []string) (shards []int, err error) {
 	catalog := p.source.Catalog.GetRouting()
 	for _, key := range keys {
-		normalized, isValid := catalog.NormalizeKey(key)
+		normalized, isValid := catalog.DecodeKey(key)
 		if !isValid {
 			return nil, route.ErrUnknownValue
 		}

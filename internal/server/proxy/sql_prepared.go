@@ -36,15 +36,17 @@ func (s *session) followExecute(found *subject) error {
 	statements = slices.DeleteFunc(slices.Clone(statements), func(candidate route.Statement) bool {
 		return candidate.Kind != route.Prepare || candidate.Name != name
 	})
-	arguments, err := found.statement.GetArguments(appendParameters(nil, found.parameterTypes, found.arguments))
-	if err != nil || len(statements) != 1 {
-		return err
-	}
 	types := strings.Fields(values[1])
+	var declaredTypes []uint32
 	encoded := binary.BigEndian.AppendUint16(nil, uint16(len(types)))
 	for _, text := range types {
 		oid, _ := strconv.ParseUint(text, 10, 32) // The server has formatted it.
-		encoded = binary.BigEndian.AppendUint32(encoded, uint32(oid))
+		encoded, declaredTypes = binary.BigEndian.AppendUint32(encoded, uint32(oid)), append(declaredTypes, uint32(oid))
+	}
+	parameters := appendParameters(nil, found.parameterTypes, found.arguments)
+	arguments, err := found.statement.GetArguments(parameters, declaredTypes...)
+	if err != nil || len(statements) != 1 {
+		return err
 	}
 	found.statement, found.execution = statements[0].GetPrepared(), &execution{name, string(encoded), arguments}
 	found.plan = found.statement.Plan

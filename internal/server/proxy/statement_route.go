@@ -185,5 +185,10 @@ func chooseUnlessFailed(d decider, plan *route.Plan, shard int, err error) (dest
 	if err != nil {
 		return destination{}, err
 	}
-	return d.chooseShards(plan, []int{shard})
+	chosen, err := d.chooseShards(plan, []int{shard})
+	// Nothing keeps a statement under a named key from the source's copies of other shards' rows.
+	if err == nil && chosen.side.isSource() && !d.hasSnapshot {
+		chosen.awaitsTotal = true
+	}
+	return chosen, err
 }

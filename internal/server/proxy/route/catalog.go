@@ -39,8 +39,14 @@ type Column struct {
 	// DomainOID is 0 unless the type is a domain. Scale is that of a NumericType or a timestamp.
 	DomainOID uint32
 	Scale     int
-	// IsNotNull and HasDefault are pg_attribute's. An identity column has a default.
+	// MaxLength is the n of varchar(n), or 0.
+	MaxLength int
+	// IsNotNull means that a validated constraint rules out NULL. An identity column has a default.
 	IsNotNull, HasDefault bool
+	// IsComposite means that IS NULL also holds for a value whose fields are all NULL.
+	IsComposite bool
+	// HasComputedDefault means that the default is more than one call and its casts, as in 'INV-' || nextval(...).
+	HasComputedDefault bool
 	// IsGenerated means that the default is from a sequence, or a random UUID. UsesStartTime means that it calls now().
 	IsGenerated, UsesStartTime bool
 }

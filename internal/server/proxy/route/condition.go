@@ -81,7 +81,7 @@ func (a *analysis) isNeverNull(node ast.Node, visible *scope) bool {
 		return false
 	}
 	found, isColumn := a.getOperand(node, visible).getOnlyColumn()
-	return isColumn && found.column.IsNotNull
+	return isColumn && found.column.IsNotNull && !found.column.IsComposite
 }
 
 // mayHaveOneEqualsZero is part of the cache's key, so that the plans of all other texts are independent of their numbers.

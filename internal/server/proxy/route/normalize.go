@@ -26,6 +26,15 @@ const (
 // firstUserOID is the lowest OID of a type that initdb has not created, such as an enum or a domain.
 const firstUserOID = 16384
 
+// DecodeKey returns the canonical text of a shard key that EncodeText or RowLookup.BuildQuery has selected.
+func (c *Catalog) DecodeKey(encoded string) (key string, isValid bool) {
+	text, err := hex.DecodeString(encoded)
+	if err != nil {
+		return "", false
+	}
+	return c.NormalizeKey(string(text))
+}
+
 // NormalizeKey returns the canonical text of a shard key, or false if text is not one.
 func (c *Catalog) NormalizeKey(text string) (key string, isValid bool) {
 	if c.keyColumn == nil || c.keyColumn.Type == OtherType {
@@ -40,6 +49,9 @@ func normalizeDatum(constant datum, column *Column) (string, validity) {
 		constant.typeOID = 0
 	}
 	typeOID := cmp.Or(constant.typeOID, column.TypeOID)
+	if printed := printedColumns[typeOID]; printed != nil && column.Type == TextType {
+		return normalizeDatum(constant, printed)
+	}
 	if !acceptsType(column, typeOID) {
 		return "", unknown
 	}
@@ -70,6 +82,12 @@ func normalizeDatum(constant datum, column *Column) (string, validity) {
 	case TextType, EnumType, OtherType:
 	}
 	return text, valid
+}
+
+// printedColumns has the types whose canonical text is the result of their cast to text.
+var printedColumns = map[uint32]*Column{
+	pgtype.Int2OID: {Type: IntegerType, TypeOID: pgtype.Int2OID}, pgtype.Int4OID: {Type: IntegerType, TypeOID: pgtype.Int4OID},
+	pgtype.Int8OID: {Type: IntegerType, TypeOID: pgtype.Int8OID}, pgtype.UUIDOID: {Type: UUIDType, TypeOID: pgtype.UUIDOID},
 }
 
 // acceptsType reports whether a constant of a type equals a value of column only if its text does.
@@ -154,7 +172,8 @@ func normalizeNumber(text string, typeOID uint32, column *Column) (string, valid
 		return "", unknown
 	}
 	// An insert rounds a value with more digits, and a comparison does not.
-	if digitCount, _ := number.FloatPrec(); digitCount > column.Scale {
+	isInteger := typeOID == pgtype.Int2OID || typeOID == pgtype.Int4OID || typeOID == pgtype.Int8OID
+	if digitCount, _ := number.FloatPrec(); digitCount > column.Scale || digitCount > 0 && isInteger {
 		return "", unknown
 	}
 	limit := map[uint32]int64{pgtype.Float4OID: maxExactFloat4, pgtype.Float8OID: maxExactFloat8}[typeOID]

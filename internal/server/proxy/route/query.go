@@ -2,7 +2,10 @@ package route
 
 import (
 	"regexp"
+	"slices"
 	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 // Query is a planned text. It is immutable.
@@ -42,9 +45,12 @@ func (q *Query) IsCurrent(catalog *Catalog, environment Environment) bool {
 	return q.catalog == catalog && q.environment == environment
 }
 
-var keyComment = regexp.MustCompile(regexp.QuoteMeta(KeySetting) + `\s*[=:]\s*(?:'((?:[^']|'')*)'|([\w.-]+))`)
+// keyComment matches a list of tags, as sqlcommenter and marginalia write them, up to that of KeySetting. The name in a
+// logged URL or in the value of another tag is not one.
+var keyComment = regexp.MustCompile(`^(?:/\*|--)[\s*]*(?:[\w.-]+\s*[=:]\s*(?:'(?:[^'\\]|''|\\.)*'[\s,]+|[^,']*,\s*))*` +
+	regexp.QuoteMeta(KeySetting) + `\s*[=:]\s*(?:'((?:[^']|'')*)'|([\w.-]+))(?:[\s,;]|\*/|$)`)
 
-// NamedKey returns the canonical text of the shard key that a comment names, as in /* tablesplit.shard_key='42' */.
+// NamedKey returns the shard key that a comment names, as in /* tablesplit.shard_key='42' */, in the client's encoding.
 func (q *Query) NamedKey() (key string, isNamed bool) {
 	for _, hole := range q.holes {
 		comment := q.Text[hole.start:hole.end]
@@ -111,8 +117,8 @@ func (s Statement) GetSettingValue() (text string, hasValue bool) {
 func (s Statement) GetPrepared() Statement { return Statement{Plan: s.prepared, query: s.query} }
 
 // GetArguments returns the arguments of an EXECUTE, as parameters for the result of GetPrepared. An argument that is
-// not a constant fails only a Resolve that needs it.
-func (s Statement) GetArguments(parameters []Parameter) ([]Parameter, error) {
+// not a constant fails only a Resolve that needs it. The server converts each to its element of declaredTypes.
+func (s Statement) GetArguments(parameters []Parameter, declaredTypes ...uint32) ([]Parameter, error) {
 	arguments := make([]Parameter, len(s.arguments))
 	for i, argument := range s.arguments {
 		switch read, err := s.readDatum(argument, parameters); {
@@ -121,8 +127,20 @@ func (s Statement) GetArguments(parameters []Parameter) ([]Parameter, error) {
 		case !read.isNull:
 			arguments[i] = Parameter{append([]byte{}, read.text...), read.isBinary, read.typeOID}
 		}
+		if i < len(declaredTypes) {
+			arguments[i].TypeOID = convertArgumentType(arguments[i].TypeOID, declaredTypes[i])
+		}
 	}
 	return arguments, nil
+}
+
+// convertArgumentType returns the type in which to read the text of a literal that is assigned to declaredType.
+func convertArgumentType(literalType, declaredType uint32) uint32 {
+	numberTypes := []uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.Float4OID, pgtype.Float8OID}
+	if literalType == 0 || literalType == pgtype.NumericOID && slices.Contains(numberTypes, declaredType) {
+		return declaredType
+	}
+	return literalType
 }
 
 // Resolve fills target, whose slices it reuses, for one execution. It fails with ErrUnknownValue, or as Evaluate does.

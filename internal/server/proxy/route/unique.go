@@ -106,7 +106,8 @@ func (a *analysis) addAssignedValues(table *Table, assignments []ast.Node, level
 		// The value of excluded has been recorded for the INSERT.
 		reference, isReference := removeParentheses(assignment.Val).(*ast.ColumnRef)
 		if !isReference || !slices.Equal(a.getNames(reference.Fields), []string{"excluded", name}) {
-			written[table.GetColumn(name)] = a.getOperand(assignment.Val, level)
+			column := table.GetColumn(name)
+			written[column] = a.convertForStorage(a.getOperand(assignment.Val, level), column)
 		}
 	}
 	for _, column := range table.Columns {

@@ -34,6 +34,8 @@ type value struct {
 	isNumber, isNegative, isArray bool
 	// index is that of the hole or the parameter, from 0.
 	index int32
+	// storedLength is set for a value that is stored in a varchar(n), which drops the spaces after n characters.
+	storedLength int32
 	// cast is the outermost.
 	cast *cast
 }
@@ -156,10 +158,19 @@ func (r *valueReader) appendTexts(texts []string, values []value, column *Column
 			continue
 		}
 		for _, element := range elements {
-			texts = r.appendText(texts, element, v.cast, column)
+			previousCount := len(texts)
+			if texts = r.appendText(texts, element, v.cast, column); v.storedLength > 0 && len(texts) > previousCount {
+				texts[previousCount] = trimExcessSpaces(texts[previousCount], int(v.storedLength))
+			}
 		}
 	}
 	return texts
+}
+
+// trimExcessSpaces removes the trailing spaces after the first maxLength characters.
+func trimExcessSpaces(text string, maxLength int) string {
+	trimmed := strings.TrimRight(text, " ")
+	return text[:min(len(text), len(trimmed)+max(maxLength-utf8.RuneCountInString(trimmed), 0))]
 }
 
 func (r *valueReader) appendText(texts []string, element datum, outermost *cast, column *Column) []string {

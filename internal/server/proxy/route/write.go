@@ -37,7 +37,8 @@ func (a *analysis) analyzeAssignments(assignments []ast.Node, target *relation, 
 		if !slices.Contains(keyNames, name) {
 			continue
 		}
-		key, assigned := table.GetColumn(name), a.getOperand(assignment.Val, level)
+		key := table.GetColumn(name)
+		assigned := a.convertForStorage(a.getOperand(assignment.Val, level), key)
 		if column, isColumn := assigned.getOnlyColumn(); isColumn && column == (tableColumn{target.occurrence, key}) {
 			continue
 		}
@@ -109,7 +110,8 @@ func (a *analysis) mapInsertedColumns(
 			inserted[column] = rows.getOperand(i)
 		}
 	}
-	for column := range inserted {
+	for column, given := range inserted {
+		inserted[column] = a.convertForStorage(given, column)
 		if override == ast.OVERRIDING_USER_VALUE && column.HasDefault {
 			inserted[column] = nil // An identity column ignores its value.
 		}
@@ -141,7 +143,8 @@ func (a *analysis) addInsertion(rows *occurrence, inserted map[*Column]*operand)
 			if !slices.Contains(table.KeySourceColumns, column.Name) {
 				continue
 			}
-		case isKey && hasDefault && table.isUnique(column): // Only a unique default can be drawn for any shard.
+		// Only a unique value that the shard can draw again suits any shard. See list_key_generators().
+		case isKey && hasDefault && column.IsGenerated && !column.HasComputedDefault && table.isUnique(column):
 			a.plan.Flags |= GeneratesKey
 			values = &operand{values: values.values, columns: values.columns}
 		case !isGiven || !isKey && !column.IsNotNull: // A trigger may fill an omitted column.
@@ -149,6 +152,18 @@ func (a *analysis) addInsertion(rows *occurrence, inserted map[*Column]*operand)
 		}
 		filter.addEquality(rows.getOperand(column), values)
 	}
+}
+
+// convertForStorage returns the operand of the value that column stores when it is assigned given.
+func (a *analysis) convertForStorage(given *operand, column *Column) *operand {
+	if given == nil || column == nil || column.MaxLength == 0 {
+		return given
+	}
+	stored := a.uniteOperands(given)
+	for i := range stored.values {
+		stored.values[i].storedLength = int32(column.MaxLength)
+	}
+	return stored
 }
 
 func (t *Table) isUnique(column *Column) bool {

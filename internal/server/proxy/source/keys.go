@@ -23,14 +23,14 @@ func (s *Source) SampleKeys(lookup route.RowLookup) (keys []string, err error) {
 	}
 	texts, err := s.queryKeys(s.options.Group.Schema, &lookup, "100ms")
 	for _, text := range texts {
-		if key, isValid := s.Catalog.GetRouting().NormalizeKey(text); isValid {
+		if key, isValid := s.Catalog.GetRouting().DecodeKey(text); isValid {
 			keys = append(keys, key)
 		}
 	}
 	return keys, err
 }
 
-// FindKeys returns the shard keys of a lookup's rows in the tables of schema. It uses tablesplit's role, so a client may learn
+// FindKeys returns the encoded shard keys of a lookup's rows in the tables of schema. It uses tablesplit's role, so a client may learn
 // no more of its result than a constraint's check tells.
 func (s *Source) FindKeys(schema string, lookup *route.RowLookup) (texts []string, err error) {
 	return s.queryKeys(schema, lookup, "0")

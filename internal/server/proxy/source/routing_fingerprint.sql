@@ -19,6 +19,6 @@ SELECT sum(hashtext(version)) FROM (
       UNION ALL SELECT xmin, oid, ev_class FROM pg_rewrite WHERE oid >= 16384
       UNION ALL SELECT xmin, oid, polrelid FROM pg_policy
       UNION ALL SELECT xmin, oid, adrelid FROM pg_attrdef
-      UNION ALL SELECT xmin, oid, conrelid FROM pg_constraint WHERE contype = 'f'
+      UNION ALL SELECT xmin, oid, conrelid FROM pg_constraint WHERE contype IN ('f', 'n')
       UNION ALL SELECT xmin, inhparent, inhrelid FROM pg_inherits) parts(version, object, relation)
     WHERE relation IN (SELECT oid FROM relations)) versions(version)

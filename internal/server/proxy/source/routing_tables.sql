@@ -26,7 +26,11 @@ SELECT json_agg(json_build_object(
   'Columns', (
     SELECT json_agg(json_build_object(
       'Name', attname, 'TypeOID', type::int8, 'TypeName', typname, 'DomainOID', nullif(atttypid, type)::int8,
-      'IsNotNull', attnotnull, 'HasDefault', atthasdef OR attidentity <> '' OR EXISTS (
+      'IsNotNull', attnotnull AND NOT EXISTS (
+        SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND conkey[1] = attnum AND NOT convalidated),
+      'IsComposite', typtype = 'c', 'HasComputedDefault', tree ~ '{OPEXPR |{CASEEXPR |{COALESCEEXPR |:funcformat [03] .*:funcformat [03] ',
+      'MaxLength', CASE WHEN type = 'varchar'::regtype AND modifier > 4 THEN modifier - 4 END,
+      'HasDefault', atthasdef OR attidentity <> '' OR EXISTS (
         SELECT FROM pg_type declared WHERE declared.oid = atttypid AND declared.typdefaultbin IS NOT NULL),
       'IsGenerated', attidentity <> ''
         OR functions && '{nextval,gen_random_uuid,uuidv4,uuidv7,uuid_generate_v1,uuid_generate_v1mc,uuid_generate_v4}',
