@@ -54,6 +54,8 @@ type attempt struct {
 	hasSavepoint bool
 	// failure is nil for a miss.
 	failure *pgconn.PgError
+	// ownFailure is the last error of a request of the router outside an open attempt.
+	ownFailure *pgconn.PgError
 	// isTransient means that failure comes from a handoff.
 	isTransient bool
 	// values has the columns of the router's own query, row after row.
@@ -75,6 +77,9 @@ func (a *attempt) recordRow(frame pgwire.Frame) {
 func (a *attempt) catchError(from origin, frame pgwire.Frame) bool {
 	isOwn := from == forRouting || from == forSideCheck
 	if a.state != attemptOpen {
+		if isOwn {
+			a.ownFailure = pgwire.DecodeError(frame.GetBody())
+		}
 		return isOwn || a.state == attemptFailed
 	}
 	code := string(pgwire.FindErrorField(frame.GetBody(), 'C'))
@@ -91,6 +96,9 @@ func (a *attempt) catchError(from origin, frame pgwire.Frame) bool {
 // inspectReply takes the first frame of a reply for the client, and reports whether the client may get it.
 func (s *session) inspectReply(server *serverConnection, frame pgwire.Frame) bool {
 	a := &s.routing.attempt
+	if frame.Type == pgwire.NotificationResponse {
+		return !s.routing.filter.deferNotification(frame, a.state != attemptPassed)
+	}
 	if a.state == attemptOpen {
 		switch frame.Type {
 		case pgwire.CommandComplete:
@@ -107,24 +115,10 @@ func (s *session) inspectReply(server *serverConnection, frame pgwire.Frame) boo
 			}
 		}
 	}
-	if s.routing.isSplittingQuery && isHiddenInQuery(frame) {
-		return false
+	if frame.Type == pgwire.ReadyForQuery && s.routing.text != nil && !s.isProcessing {
+		s.socket.Wake() // A COPY has failed, and the client need not send anything more.
 	}
-	return a.state != attemptFailed
-}
-
-func isHiddenInQuery(frame pgwire.Frame) bool {
-	const noActiveTransaction = "25P01"
-	switch frame.Type {
-	case pgwire.ParseComplete, pgwire.BindComplete, pgwire.NoData:
-		return true
-	case pgwire.NoticeResponse:
-		// The statements of a Query are a transaction block for SET LOCAL.
-		return string(pgwire.FindErrorField(frame.GetBody(), 'C')) == noActiveTransaction &&
-			bytes.HasPrefix(pgwire.FindErrorField(frame.GetBody(), 'M'), []byte("SET "))
-	default:
-		return false
-	}
+	return a.state != attemptFailed && s.routing.filter.filterReply(&server.replies, frame)
 }
 
 // beginAttempt enters a destination, and queues the transaction's log and the side checks. It reports whether it has
@@ -268,7 +262,7 @@ func (s *session) runQuery(chosen destination, sql string, arguments ...string) 
 		// A lookup runs the table's policies.
 		s.server.mayHaveSessionState = s.server.mayHaveSessionState ||
 			s.runsOpaqueCode(s.proxy.statements.Classify([]byte(sql)))
-		s.server.requests.getTail().collectsRows = true
+		s.server.collectRows()
 	}
 	err := s.finishAttempt()
 	return a.values, err

@@ -33,7 +33,7 @@ func (s *session) forwardReplies(server *serverConnection) (isServerWaiting bool
 	if err == nil {
 		err = s.resumeIfAnswered(server)
 	}
-	if len(server.replies) > 0 && s.routing.attempt.state == attemptPassed {
+	if (len(server.replies) > 0 || server.hasCommitted) && s.routing.attempt.state == attemptPassed {
 		var hasChangedDefinition, hasChangedReferences bool
 		isIdle := isServerWaiting && server.forwardsMessage && server.status == pgwire.StatusIdle
 		if routing := &s.routing; isIdle || server.hasCommitted {
@@ -54,7 +54,7 @@ func (s *session) forwardReplies(server *serverConnection) (isServerWaiting bool
 			}
 		}
 		if writeErr == nil {
-			writeErr = s.socket.Write(server.replies)
+			writeErr = s.writeReplies(server.replies)
 		}
 		s.mutex.Lock()
 		s.isReplying, server.replies = false, resetBuffer(server.replies)
@@ -110,7 +110,6 @@ func (s *session) handleReply(server *serverConnection, frame pgwire.Frame) (isF
 		}
 		if frame.Type == pgwire.CommandComplete && head.messageType == pgwire.Query {
 			isForwarded = head.countCommand()
-			s.routing.completedCount = head.commandCount
 		}
 		if head.messageType == pgwire.Execute {
 			server.requests.pop()
@@ -220,6 +219,7 @@ func (s *session) handleError(server *serverConnection, head *request, frame pgw
 // reportError takes an error that fails the client's transaction, and reports whether the client gets it unchanged.
 func (s *session) reportError(server *serverConnection, refusal error, frame pgwire.Frame) (isForwarded bool) {
 	s.routing.attempt.state = attemptPassed
+	s.routing.filter.recordError()
 	if transaction := &s.routing.transaction; server.part.transactionID == transaction.id {
 		transaction.isFailed = true
 	}

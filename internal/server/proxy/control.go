@@ -95,10 +95,29 @@ func (s *session) runEnd(found *subject) error {
 		}
 		target = s.proxy.sourceSide
 	}
-	if err := s.sendUnit(found, destination{side: cmp.Or(found.side, target)}); err != nil {
+	if found.side != nil && found.side.database != target.database && (transaction.isFailed || transaction.bound != nil) {
+		return s.refuseCommit(found.unit, errEarlyPortal)
+	}
+	target = cmp.Or(found.side, target)
+	isElsewhere := func(server *serverConnection) bool { return s.hasState(server) && server.database != target.database }
+	if !s.hasOtherParts() && s.findConnection(isElsewhere) == nil {
+		return s.sendEnd(found, target, isCommit)
+	}
+	return s.bufferReplies(func() error { return s.sendEnd(found, target, isCommit) })
+}
+
+var errEarlyPortal = &route.Refusal{
+	Reason: "the portal that ends the transaction was bound before the transaction moved to another side",
+	Fix:    "Send its Bind right before its Execute.",
+}
+
+// sendEnd ends the part on target with the client's command, and then the others.
+func (s *session) sendEnd(found *subject, target *side, isCommit bool) error {
+	transaction := &s.routing.transaction
+	if err := s.sendUnit(found, destination{side: target}); err != nil {
 		return err
 	}
-	if !plan.Has(route.Chains) {
+	if !found.plan.Has(route.Chains) {
 		return s.endTransaction(isCommit)
 	}
 	if err := s.awaitReplies(); err != nil {
@@ -132,14 +151,6 @@ func (s *session) refuseCommit(u *unit, refusal error) error {
 		return err
 	}
 	return s.reportFailure(u, refusal)
-}
-
-// requireOneWriteSide precedes a commit. Code that the planner cannot see into may have written on a second side.
-func (s *session) requireOneWriteSide() error {
-	if transaction := &s.routing.transaction; transaction.bound == nil || transaction.undetermined == nil {
-		return nil
-	}
-	return s.determineBinding()
 }
 
 // enterCommittingSide precedes a Sync, which commits an implicit transaction on the session's server connection.
@@ -225,10 +236,10 @@ func (s *session) answerDelayed(found *subject, entry logEntry) error {
 			replies = pgwire.AppendHeader(replies, pgwire.NoData, 0)
 		}
 	}
-	if s.routing.isSplittingQuery {
+	if s.routing.filter.hidesExtendedReplies {
 		replies = nil
 	}
-	replies = append(append(pgwire.AppendHeader(replies, pgwire.CommandComplete, len(tag)+1), tag...), 0)
+	replies = s.routing.filter.appendLocalReply(replies, pgwire.CommandComplete, append([]byte(tag), 0)...)
 	if u.isQuery() || u.needsSync {
 		replies, u.needsSync = s.appendReadyForQuery(replies), false
 	}

@@ -33,6 +33,9 @@ func (s *session) processMessages() (isClientWaiting bool, err error) {
 	if err == nil && !s.reader.IsInMessage() {
 		err = s.runUnit()
 	}
+	if err == nil && !s.reader.IsInMessage() {
+		err = s.resumeText()
+	}
 	// The messages before a Terminate or an invalid one still run.
 	if flushErr := s.flushRequests(); err == nil {
 		err = flushErr
@@ -239,6 +242,7 @@ func (s *session) reportCancel(messageType byte) error {
 
 // reportLocally answers a message with an error, for a session without a server connection or a transaction.
 func (s *session) reportLocally(messageType byte, failure error) error {
+	s.routing.filter.recordError()
 	reply := pgwire.AppendError(nil, pgwire.SeverityError, failure)
 	if messageType == pgwire.Query || messageType == pgwire.FunctionCall {
 		return s.writeToClient(s.appendReadyForQuery(reply))
@@ -255,11 +259,14 @@ func (s *session) appendReadyForQuery(reply []byte) []byte {
 	} else {
 		s.routing.endTrackedTransaction()
 	}
-	return append(pgwire.AppendHeader(reply, pgwire.ReadyForQuery, 1), status)
+	return s.routing.filter.appendLocalReply(reply, pgwire.ReadyForQuery, status)
 }
 
 // writeToClient is for a session without a server connection, which has no other writer.
 func (s *session) writeToClient(reply []byte) error {
+	if len(reply) == 0 {
+		return nil
+	}
 	return s.runUnlocked(func() error { return s.socket.Write(reply) })
 }
 

@@ -34,7 +34,7 @@ func (s *session) recordHiddenSettings(found *subject) {
 	s.server.part.hasState = s.server.part.hasState || changesSession
 	// Reading the values takes a snapshot, so a statement that takes none must not cause it.
 	mayRunRoutine := len(found.text.CalledNames) > 0 || found.text.MayHideCommands || effects.Flags&sqltext.MayWrite != 0
-	if mayRunRoutine && !found.hasControl && (found.plan.Has(route.CallsSetConfig) || len(effects.CustomSettings) > 0 ||
+	if mayRunRoutine && (found.plan.Has(route.CallsSetConfig) || len(effects.CustomSettings) > 0 ||
 		changesSession && effects.Flags&sqltext.ChangesCatalog == 0) {
 		s.routing.transaction.unloggedSide = s.server.side
 	}

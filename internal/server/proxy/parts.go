@@ -29,7 +29,8 @@ func (s *session) hasState(server *serverConnection) bool {
 	transaction := &s.routing.transaction
 	isOn := func(candidate *side) bool { return candidate != nil && candidate.database == server.database }
 	return s.isPart(server) && (server.part.hasState || isOn(transaction.bound) || isOn(transaction.undetermined) ||
-		isOn(transaction.unloggedSide))
+		isOn(transaction.unloggedSide) || server.part.pendingControlCount > 0 ||
+		transaction.unnamed.pending != nil && isOn(transaction.unnamed.side))
 }
 
 func (s *session) hasOtherParts() bool { return slices.ContainsFunc(s.routing.parked, s.isPart) }
@@ -255,7 +256,8 @@ func (s *session) parkServer() { s.server, s.routing.parked = nil, append(s.rout
 // rollBackPart makes the session's server connection idle, and reads what it has changed in the session.
 func (s *session) rollBackPart() error {
 	server, transaction := s.server, &s.routing.transaction
-	if !server.isIdle() || server.isSkipping {
+	// A check that fails makes the server skip the first ROLLBACK.
+	for isChecked := s.sendWriteCheck(); !server.isIdle() || server.isSkipping; isChecked = false {
 		if server.isSkipping {
 			server.sendSync(forRouting)
 		}
@@ -267,7 +269,9 @@ func (s *session) rollBackPart() error {
 		if err := s.awaitReplies(); err != nil {
 			return err
 		}
-		if !server.isIdle() {
+		if isChecked {
+			s.recordWriteCheck()
+		} else if !server.isIdle() {
 			return pgwire.NewError(pgwire.ConnectionFailure, "the proxy cannot roll back its part of a transaction")
 		}
 	}

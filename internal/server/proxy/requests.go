@@ -77,8 +77,6 @@ func (q *requestQueue) getHead() *request {
 	return &q.entries[q.headIndex]
 }
 
-func (q *requestQueue) getTail() *request { return &q.entries[len(q.entries)-1] }
-
 func (q *requestQueue) pop() {
 	q.entries[q.headIndex] = request{}
 	q.headIndex++

@@ -46,12 +46,11 @@ type routingState struct {
 	lastShardScore int
 	// These delay the reply to the commit until the shards have the change.
 	hasChangedReferences, hasChangedDefinition bool
-	// isSplittingQuery hides the replies that only the extended protocol has.
-	isSplittingQuery bool
+	// text is nil between the client's Query messages.
+	text   *textRun
+	filter replyFilter
 	// endsImplicitBlock applies to the Query that is being sent. See implicitBlockEnd.
 	endsImplicitBlock bool
-	// completedCount counts the statements of a Query that have succeeded.
-	completedCount int
 
 	listener listenerState
 	// describedTypes has the results of describeParameters under describedCatalog, by a hash of the Parse.
@@ -87,6 +86,9 @@ func (s *session) dispatchFrame(frame pgwire.Frame) error {
 		return err
 	}
 	if len(s.proxy.shardSides) > 0 && !frame.IsContinuation {
+		if err := s.resumeText(); err != nil {
+			return err
+		}
 		err := s.chooseMode(frame.Type)
 		if errors.Is(err, errCanceled) {
 			s.forwardsMessage = false
@@ -137,9 +139,13 @@ func (s *session) runUnit() error {
 	if pending.isEmpty() && !pending.needsSync || s.isSuspended() {
 		return nil
 	}
+	needsFlush := pending.needsFlush && !pending.needsSync && !pending.isPartial
 	err := s.completeUnit(pending)
 	if s.isSuspended() {
 		return nil
+	}
+	if err == nil && needsFlush {
+		err = s.handleFrame(flushFrame)
 	}
 	s.clearUnit()
 	return err
@@ -173,17 +179,29 @@ func (s *session) endUnit(u *unit, endsBatch bool) error {
 		if err := s.reportFailure(u, s.enterCommittingSide()); err != nil {
 			return err
 		}
+		if !s.routing.transaction.isExplicit && s.hasOtherParts() {
+			return s.bufferReplies(func() error { return s.endBatch(true, true) })
+		}
+	}
+	return s.endBatch(u.needsSync && !s.isCopyingIn(), endsBatch)
+}
+
+func (s *session) endBatch(sendsSync, endsBatch bool) error {
+	if sendsSync {
 		if err := s.handleFrame(syncFrame); err != nil {
 			return err
 		}
 	}
-	if !endsBatch || s.routing.transaction.isExplicit || s.isSkipping() || s.isCopyingIn() && !u.isQuery() {
+	if !endsBatch || s.routing.transaction.isExplicit || s.isSkipping() || s.isCopyingIn() {
 		return nil
 	}
 	return s.endTransaction(true)
 }
 
-var syncFrame = pgwire.Frame{Type: pgwire.Sync, Bytes: pgwire.AppendHeader(nil, pgwire.Sync, 0)}
+var (
+	syncFrame  = pgwire.Frame{Type: pgwire.Sync, Bytes: pgwire.AppendHeader(nil, pgwire.Sync, 0)}
+	flushFrame = pgwire.Frame{Type: pgwire.Flush, Bytes: pgwire.AppendHeader(nil, pgwire.Flush, 0)}
+)
 
 // reportFailure gives the client an error that fails only the statement. It returns any other.
 func (s *session) reportFailure(u *unit, err error) error {
@@ -223,6 +241,7 @@ func (s *session) routeUnit(u *unit) error {
 	if err != nil {
 		return err
 	}
+	s.forgetUnnamedPortal(subject)
 	if s.continuesOnServer(subject) {
 		return s.sendUnit(subject, destination{side: s.server.side})
 	}
@@ -232,14 +251,15 @@ func (s *session) routeUnit(u *unit) error {
 	if err := s.planSubject(subject); err != nil {
 		return err
 	}
+	if subject.isText {
+		return s.runText(subject)
+	}
 	if err := s.logHiddenSettings(subject.plan); err != nil {
 		return err
 	}
 	switch plan := subject.plan; {
 	case subject.isSplit:
-		return s.splitQuery(subject)
-	case subject.hasControl:
-		return s.runWholeQuery(subject)
+		return s.runAsBatch(subject)
 	case isLogged(plan) && u.runsStatement() || plan.Kind == route.Transaction:
 		return s.runControl(subject)
 	case s.routing.transaction.isFailed:
@@ -264,7 +284,8 @@ func (s *session) continuesOnServer(subject *subject) bool {
 		s.resolveTarget(subject) != nil || len(s.routing.target.WrittenValues) > 0 && s.routing.ownership.IsDivided {
 		return false
 	}
-	if _, hasLease := s.proxy.source.Ownership.GetLast(); hasLease {
+	// A statement that waits for an advisory lock can outlast the lease.
+	if _, hasLease := s.proxy.source.Ownership.GetLast(); hasLease && !server.part.hasState {
 		return true
 	}
 	isChecked := func(shard int) bool { return slices.Contains(server.part.checked, sideCheck{server.side, shard}) }

@@ -13,14 +13,19 @@ import (
 // sendUnit sends a unit to its destination, and records the statement's effects on the transaction.
 func (s *session) sendUnit(found *subject, chosen destination) error {
 	u := found.unit
-	if u.isPartial && len(chosen.shards) > 0 {
+	if u.isPartial && (len(chosen.shards) > 0 || s.routing.transaction.isOpen() && !s.routing.transaction.isFailed) {
 		// The unit cannot be sent again.
 		if _, err := s.runQuery(chosen, ""); err != nil {
 			return err
 		}
 	}
-	if err := s.requireSideValues(found, chosen.side); err != nil {
-		return err
+	if bound := s.routing.transaction.bound; chosen.binds && bound != nil && bound != chosen.side && !found.usesPortal {
+		return route.ErrTwoSides
+	}
+	if !found.usesPortal {
+		if err := s.requireSideValues(found, chosen.side); err != nil {
+			return err
+		}
 	}
 	if found.plan.Has(route.WritesReference) && s.routing.ownership.IsDivided &&
 		!s.routing.transaction.hasWrittenReference {
@@ -35,7 +40,7 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 		}
 	}
 	if table := findHeldTable(s.routing.transaction.heldTables, found.plan); table != "" && chosen.side.isSource() &&
-		found.plan.Has(route.ReadsShard) && len(chosen.shards) == 0 {
+		found.plan.Has(route.ReadsShard) && len(chosen.shards) == 0 && !found.usesPortal {
 		return newHeldRowError(table)
 	}
 	if !s.routing.ownership.IsConfirmed && chosen.side.isSource() && len(chosen.shards) > 0 {
@@ -48,6 +53,9 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 		return err
 	}
 	server, transaction := s.server, &s.routing.transaction
+	if transaction.lostWrite != nil && !transaction.isFailed && found.plan.Control != route.Rollback {
+		return transaction.lostWrite
+	}
 	isAttempt = s.prepareExecuted(found) || isAttempt
 	if found.readsSequenceValue() || found.text != nil && namesConstraints(found.plan, found.text.Text) {
 		isAttempt = server.extendSearchPath() || isAttempt
@@ -67,6 +75,8 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 	server.query, server.part.hasRun = found.query, server.part.hasRun || found.plan.Kind > route.Setting ||
 		found.plan.Kind == route.Tableless
 	server.mayHaveSessionState = server.mayHaveSessionState || chosen.side.isSource() && !isPlanned(found.plan)
+	server.part.isUnverified = server.part.isUnverified || found.plan.Kind > route.Setting ||
+		found.plan.Kind == route.Tableless && (found.usesPortal || u.runsStatement())
 	server.mayMoveRow = found.plan.Has(route.AssignsKey) && !chosen.side.isSource() &&
 		s.mayAssignOtherShard(chosen.side)
 	s.routing.endsImplicitBlock = !transaction.isExplicit && server.isBatchOpen && server.hasOwnCallInBatch &&
@@ -160,10 +170,10 @@ func (s *session) undoParse(found *subject) {
 
 // recordStatement follows a unit that a side has taken.
 func (s *session) recordStatement(found *subject, chosen destination) {
-	routing, transaction, plan, u := &s.routing, &s.routing.transaction, found.plan, found.unit
+	routing, transaction, plan := &s.routing, &s.routing.transaction, found.plan
 	switch {
 	case chosen.binds && transaction.bound == nil && transaction.undetermined == chosen.side:
-		transaction.bindUndetermined()
+		transaction.bindAfterWrite(chosen.side)
 	case chosen.binds && transaction.bound == nil:
 		transaction.bound, transaction.wasBoundUndivided = chosen.side, !routing.ownership.IsDivided
 	case chosen.mayWrite && transaction.bound != chosen.side && found.mayHideWrite():
@@ -176,19 +186,21 @@ func (s *session) recordStatement(found *subject, chosen destination) {
 	if plan.Has(route.WritesShard) || found.text != nil && found.text.Flags&sqltext.MayWrite != 0 {
 		routing.lastWriteSide = chosen.side
 	}
-	if u.has(bindStep) || found.predatesCutover {
-		predatesCutover := !routing.ownership.IsDivided && !u.has(executeStep)
-		transaction.setPortal(found.portal, portal{chosen.side, found.statement, predatesCutover})
-	}
+	s.recordPortal(found, chosen.side)
 	if plan.Has(route.DeclaresCursor) {
 		if transaction.cursors == nil {
 			transaction.cursors = map[string]*side{}
 		}
 		transaction.cursors[plan.Name] = chosen.side
 	}
-	if found.hasNamedPortal || u.has(bindStep) && !u.has(executeStep) || found.keepsState() {
+	// A write that matches no row still fires its statement triggers.
+	if found.keepsState() || plan.Has(route.WritesShard) && transaction.bound == nil {
 		s.server.part.hasState = true
 	}
-	s.recordSideValues(plan, chosen)
+	// The statement may wait for a lock, so no read of the ownership from before it serves the next.
+	s.hasCheckedOwnership = s.hasCheckedOwnership && !s.server.part.hasState && !plan.Has(route.WritesSource)
+	if !found.usesPortal {
+		s.recordSideValues(plan, chosen)
+	}
 	s.recordHiddenSettings(found)
 }

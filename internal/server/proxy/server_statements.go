@@ -104,7 +104,8 @@ var ownStatement = &clientStatement{}
 // noArguments is the end of a Bind without parameters.
 const noArguments = "\x00\x00\x00\x00\x00\x00"
 
-// sendCall runs a command of the router as the unnamed portal, and keeps it prepared. arguments is the end of its Bind.
+// sendCall runs a command of the router, and keeps it prepared. arguments is the end of its Bind. It uses the unnamed
+// portal unless the client does.
 func (c *serverConnection) sendCall(from origin, sql, parameterTypes, arguments string) {
 	key := statementKey{text: sql, parameterTypes: parameterTypes, privateID: 1}
 	entry := c.statements.entries[key]
@@ -116,11 +117,36 @@ func (c *serverConnection) sendCall(from origin, sql, parameterTypes, arguments 
 	}
 	c.statements.clock++
 	entry.lastUse, c.hasOwnCallInBatch = c.statements.clock, true
-	c.output = append(pgwire.AppendHeader(c.output, pgwire.Bind, len(entry.name)+len(arguments)+2), 0)
-	c.output = append(append(append(c.output, entry.name...), 0), arguments...)
-	c.output = append(pgwire.AppendHeader(c.output, pgwire.Execute, 5), 0, 0, 0, 0, 0)
+	portal := ""
+	if c.part.hasUnnamedPortal {
+		// An earlier call may have failed before its Close.
+		portal = reservedPrefix + "call"
+		c.closePortal(portal, from)
+	}
+	c.output = pgwire.AppendHeader(c.output, pgwire.Bind, len(portal)+len(entry.name)+len(arguments)+2)
+	c.output = append(append(append(append(append(c.output, portal...), 0), entry.name...), 0), arguments...)
+	c.output = append(append(pgwire.AppendHeader(c.output, pgwire.Execute, len(portal)+5), portal...), 0, 0, 0, 0, 0)
 	c.expect(request{messageType: pgwire.Bind, origin: from})
 	c.expect(request{messageType: pgwire.Execute, origin: from})
+	if portal != "" {
+		c.closePortal(portal, from)
+	}
+}
+
+func (c *serverConnection) closePortal(name string, from origin) {
+	c.output = pgwire.AppendEncoded(c.output, &pgproto3.Close{ObjectType: portalTarget, Name: name})
+	c.expect(request{messageType: pgwire.Close, origin: from})
+}
+
+// collectRows makes the rows of the last sendCall go to attempt.values.
+func (c *serverConnection) collectRows() {
+	pending := c.requests.listPending()
+	for index := len(pending) - 1; ; index-- {
+		if pending[index].messageType == pgwire.Execute {
+			pending[index].collectsRows = true
+			return
+		}
+	}
 }
 
 // sendQuery is sendCall with parameters and results in text format.

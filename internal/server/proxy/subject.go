@@ -29,16 +29,15 @@ type subject struct {
 	plan        *route.Plan
 	// execution is set if statement is what SQL's EXECUTE runs.
 	execution *execution
-	// isSplit means that the text has several statements, which have to be routed one by one.
-	isSplit bool
-	// hasControl means that the text has several statements, runs whole, and changes the transaction's log.
-	hasControl bool
+	// isSplit means that the unit is a Query that runAsBatch takes, and isText that runText does.
+	isSplit, isText bool
 
 	// parameterTypes and arguments are the ends of the statement's Parse and Bind.
 	parameterTypes string
 	arguments      []byte
 	portal         []byte
-	hasNamedPortal bool
+	// hasNamedPortal applies to the Bind. usesPortal means that the unit names the portal of an earlier one.
+	hasNamedPortal, usesPortal bool
 	// hasUntypedValue means that a parameter in binary format has no type yet.
 	hasUntypedValue bool
 }
@@ -117,19 +116,6 @@ func (s *session) findPreparedStatement(found *subject, name []byte) {
 	}
 }
 
-func (s *session) findPortal(found *subject, name []byte) {
-	bound := s.routing.transaction.getPortal(name)
-	found.side, found.portal, found.plan = bound.side, name, tablelessPlan
-	found.predatesCutover = bound.predatesCutover && found.unit.has(executeStep)
-	if bound.side == nil {
-		// It may be a cursor WITH HOLD.
-		found.side = s.proxy.sourceSide
-	}
-	if plan := bound.statement.Plan; plan != nil && (isLogged(plan) || plan.Kind == route.Transaction) {
-		found.statement, found.plan = bound.statement, plan
-	}
-}
-
 // planSubject sets the subject's plan.
 func (s *session) planSubject(found *subject) error {
 	if found.plan != nil {
@@ -154,7 +140,10 @@ func (s *session) planSubject(found *subject) error {
 			return err
 		}
 	}
-	if u := found.unit; u == &s.routing.unit && (u.isQuery() || u.has(bindStep)) {
+	if found.isText = s.needsTextRun(found); found.isText {
+		return nil
+	}
+	if u := found.unit; !u.isAnnounced && (u.isQuery() || u.has(bindStep)) {
 		if err := s.announceStatement(found); err != nil {
 			return err
 		}
@@ -166,15 +155,25 @@ func (s *session) planSubject(found *subject) error {
 			found.side = s.proxy.sourceSide
 		}
 		found.plan = tablelessPlan
-	case len(found.query.Statements) > 1:
-		s.planSeveralStatements(found)
 	case u.isQuery() && found.plan.Kind == route.GroupDDL:
 		found.isSplit = !slices.Contains(found.text.Names, "concurrently")
-	case u.isQuery() && !s.routing.transaction.isExplicit && (s.hasAnyState() || s.mayNeedCommitPreparation(found.plan)):
-		// The Query would commit on one connection, before the router has seen its result.
-		found.isSplit = found.text.Flags&sqltext.MayCopy == 0 && !found.plan.Has(route.HasSeveralCommands)
+	case u.isQuery():
+		found.isSplit = s.needsSeparateCommit(found.plan)
 	}
 	return nil
+}
+
+// needsSeparateCommit reports whether a Query must not commit on its connection before the router has seen its result.
+func (s *session) needsSeparateCommit(plan *route.Plan) bool {
+	return !s.routing.transaction.isExplicit && (s.hasAnyState() || s.mayNeedCommitPreparation(plan))
+}
+
+// needsTextRun is true for a Query with several statements, and for one that needs a separate commit but cannot run in
+// the extended protocol. The need for that can arise while a COPY lasts.
+func (s *session) needsTextRun(found *subject) bool {
+	isCopy := found.text.Flags&sqltext.MayCopy != 0 && found.text.Names[0] == "copy"
+	return found.unit.isQuery() && (len(found.query.Statements) > 1 || isCopy && !s.routing.transaction.isExplicit ||
+		found.plan.Has(route.HasSeveralCommands) && s.needsSeparateCommit(found.plan))
 }
 
 // writesReferences reports whether any statement of a planned text may write a reference table.

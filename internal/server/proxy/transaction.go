@@ -28,18 +28,16 @@ type savepoint struct {
 	wasBound bool
 }
 
-// portal is where a Bind has run.
-type portal struct {
-	side      *side
-	statement route.Statement
-	// predatesCutover means that it was bound while the source owned every shard, and has not been executed.
-	predatesCutover bool
-}
-
 // transaction is the client's transaction, which can span several server connections. It does no I/O.
 //
-// Invariant: only the connection of bound or of undetermined has writes or row locks. So any other connection can be
-// rolled back at any time, and another one takes its place by running the log.
+// Invariants:
+//
+//  1. Only the connection of bound has writes or row locks when the transaction commits. The server of each other part
+//     confirms that before the part ends. See part_writes.go.
+//  2. A part without state can be rolled back at any time, and another one takes its place by running the log. Whatever
+//     may have an effect that the log lacks gives its part state.
+//  3. The part with the writes ends first, and the client learns of that after the last one has. See endTransaction.
+//  4. A statement that may have an effect without matching a row is never sent twice. See canGuess.
 type transaction struct {
 	// id tells a connection's part in this transaction from one in an earlier transaction of the session.
 	id uint64
@@ -55,6 +53,8 @@ type transaction struct {
 	// undetermined has run a statement that may have written. Only its server can tell.
 	undetermined        *side
 	hasWrittenReference bool
+	// lostWrite is the error of each further statement and of the commit, once a part with a write has been rolled back.
+	lostWrite error
 	// wasBoundUndivided means that the source owned every shard when it became bound.
 	wasBoundUndivided bool
 	// definition is that of the group before the transaction's first DDL.
@@ -155,34 +155,14 @@ func (t *transaction) isUnboundBy(name string) bool {
 	return index >= 0 && !t.savepoints[index].wasBound
 }
 
-// bindUndetermined records that the server of undetermined has a write. Any savepoint may be younger than that.
-func (t *transaction) bindUndetermined() {
-	t.bound, t.undetermined = t.undetermined, nil
+// bindAfterWrite records that the server of written may have an earlier write. Any savepoint may be younger than that.
+func (t *transaction) bindAfterWrite(written *side) {
+	if t.bound = written; t.undetermined == written {
+		t.undetermined = nil
+	}
 	for index := range t.savepoints {
 		t.savepoints[index].wasBound = true
 	}
-}
-
-func (t *transaction) setPortal(name []byte, bound portal) {
-	if len(name) == 0 {
-		t.unnamed = bound
-		return
-	}
-	if t.portals == nil {
-		t.portals = map[string]portal{}
-	}
-	t.portals[string(name)] = bound
-}
-
-// getPortal returns a portal without a side if no Bind of this transaction has named it.
-func (t *transaction) getPortal(name []byte) portal {
-	if len(name) == 0 {
-		return t.unnamed
-	}
-	if found, isKnown := t.portals[string(name)]; isKnown {
-		return found
-	}
-	return portal{side: t.cursors[string(name)]}
 }
 
 // part is the state of one server connection in a transaction.
@@ -194,6 +174,12 @@ type part struct {
 	hasRun bool
 	// hasState means that it has a portal, a cursor, an advisory lock or a notification, and stays until the end.
 	hasState bool
+	// pendingControlCount counts its named portals of logged commands that have not been executed.
+	pendingControlCount int
+	// hasUnnamedPortal means that the client may use that portal again.
+	hasUnnamedPortal bool
+	// isUnverified means that it has run a client's statement since its server last confirmed that it has no write.
+	isUnverified bool
 	// mustRollBack means that a Sync would commit writes of an implicit transaction that has failed elsewhere.
 	mustRollBack bool
 	// checked has the side checks that hold.

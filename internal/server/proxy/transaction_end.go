@@ -3,26 +3,32 @@ package proxy
 import (
 	"slices"
 
-	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 )
 
 // endTransaction follows the message that ends the transaction on the session's server connection. The other parts have
-// no writes, but their notifications and cursors take effect only by a commit.
+// no writes, but their notifications and cursors take effect only by a commit. They end after it, so their locks last
+// until its commit is visible.
 func (s *session) endTransaction(isCommit bool) error {
 	transaction := &s.routing.transaction
 	defer transaction.end()
 	if !s.hasOtherParts() {
+		if s.mayHaveWrittenShard() && s.holdsSessionLock() {
+			// The session must not end, and so release the lock, while the commit is in progress.
+			return s.awaitReplies()
+		}
 		return nil
 	}
 	if err := s.awaitReplies(); err != nil {
 		return err
 	}
 	isCommit, transaction.bound, transaction.undetermined = isCommit && !transaction.isFailed, nil, nil
-	transaction.unloggedSide = nil
+	transaction.unloggedSide, transaction.unnamed = nil, portal{}
 	wasSkipping := s.isSkipping()
 	for {
 		if s.server != nil {
-			s.server.part.hasState, s.server.part.mustRollBack = false, !isCommit
+			part := &s.server.part
+			part.hasState, part.pendingControlCount, part.isUnverified, part.mustRollBack = false, 0, false, !isCommit
 		}
 		if err := s.leaveServer(); err != nil {
 			return err
@@ -34,32 +40,31 @@ func (s *session) endTransaction(isCommit bool) error {
 		}
 		s.activate(s.routing.parked[index])
 		if isCommit {
-			s.sendLog()
-			if transaction.isExplicit {
-				s.server.sendQuery(forRouting, "COMMIT")
+			if err := s.commitPart(); err != nil {
+				return err
 			}
-			s.server.sendSync(forRouting)
 		}
 	}
 }
 
-const hasWrittenQuery = "SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"
-
-// determineBinding asks the undetermined side whether the transaction has written or locked rows there.
-func (s *session) determineBinding() error {
-	transaction := &s.routing.transaction
-	if _, err := s.runQuery(destination{side: transaction.undetermined}, hasWrittenQuery); err != nil {
+// commitPart follows the commit of the transaction's writes. If it fails, neither a success nor an error would be the
+// truth, so the session ends as it does when its server is lost during a commit.
+func (s *session) commitPart() error {
+	s.routing.attempt.ownFailure = nil
+	s.sendLog()
+	if s.routing.transaction.isExplicit {
+		s.server.sendQuery(forRouting, "COMMIT")
+	}
+	s.server.sendSync(forRouting)
+	if err := s.awaitReplies(); err != nil {
 		return err
 	}
-	switch {
-	case s.routing.attempt.rowCount == 0:
-		transaction.undetermined = nil
-	case transaction.bound != nil:
-		return route.ErrTwoSides
-	default:
-		transaction.bindUndetermined()
+	if failure := s.routing.attempt.ownFailure; failure != nil {
+		const resolutionUnknown = "08007"
+		s.fail(pgwire.NewError(resolutionUnknown,
+			"the transaction's rows are committed, but not its notifications, cursors or settings: %s", failure.Message))
 	}
-	return nil
+	return s.failure
 }
 
 // refuseInTransaction answers a message with refusal, on a connection that is in the client's transaction.

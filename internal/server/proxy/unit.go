@@ -26,6 +26,10 @@ type unit struct {
 	isPartial bool
 	// needsSync means that a Sync follows the messages, and has not been sent.
 	needsSync bool
+	// needsFlush means that a Flush was among the messages. It follows them instead.
+	needsFlush bool
+	// isAnnounced means that the unit stands for a Query that announceStatement has seen.
+	isAnnounced bool
 	// chargedLength is what the unit has taken from the budget.
 	chargedLength int64
 }
@@ -143,6 +147,18 @@ func (u *unit) add(frame pgwire.Frame, step unitStep) {
 	u.messages[len(u.messages)-1].end, u.isPartial = len(u.buffer), frame.IsPartial
 }
 
+// newUnit returns a unit of the router's own messages.
+func newUnit(messages ...pgproto3.Message) *unit {
+	created := &unit{}
+	for _, message := range messages {
+		encoded := pgwire.AppendEncoded(nil, message)
+		frame := pgwire.Frame{Type: encoded[0], Bytes: encoded}
+		step, _ := decodeStep(frame)
+		created.add(frame, step)
+	}
+	return created
+}
+
 // collectFrame takes a client's frame while the session routes.
 func (s *session) collectFrame(frame pgwire.Frame) error {
 	pending := &s.routing.unit
@@ -160,6 +176,11 @@ func (s *session) collectFrame(frame pgwire.Frame) error {
 		pending.add(frame, 0)
 		return nil
 	}
+	if frame.Type == pgwire.Flush && len(frame.GetBody()) == 0 && !pending.isEmpty() {
+		// Some drivers send one after each message, without waiting.
+		pending.needsFlush = true
+		return nil
+	}
 	step, names := decodeStep(frame)
 	if !pending.accepts(step, names) {
 		if err := s.runUnit(); err != nil {
@@ -174,8 +195,6 @@ func (s *session) collectFrame(frame pgwire.Frame) error {
 		}
 		pending.needsSync = true
 		return s.runUnit()
-	case pgwire.CopyDone:
-		return s.endCopy(frame)
 	default:
 		return s.handleFrame(frame)
 	}
@@ -184,20 +203,6 @@ func (s *session) collectFrame(frame pgwire.Frame) error {
 		return s.runUnit()
 	}
 	return nil
-}
-
-// endCopy takes a CopyDone, which also commits a Query without BEGIN.
-func (s *session) endCopy(frame pgwire.Frame) error {
-	if s.isCopyingIn() && !s.routing.transaction.isExplicit && !frame.IsPartial {
-		if err := s.announceReferenceChange(); s.failure != nil {
-			return s.failure
-		} else if err != nil {
-			frame = pgwire.Frame{
-				Type: pgwire.CopyFail, Bytes: pgwire.AppendEncoded(nil, &pgproto3.CopyFail{Message: err.Error()}),
-			}
-		}
-	}
-	return s.handleFrame(frame)
 }
 
 // growUnit reports whether the unit has room for frame.

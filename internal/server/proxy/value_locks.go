@@ -103,7 +103,7 @@ func (s *session) lockValues(lookup *route.RowLookup) (tableRights, error) {
 		server.sendQuery(forRouting, lockContendedKeysQuery, route.FormatArray(keys))
 	}
 	server.sendQuery(forRouting, tableRightsQuery, table)
-	server.requests.getTail().collectsRows = true
+	server.collectRows()
 	if err := s.finishAttempt(); err != nil {
 		return tableRights{}, err
 	}

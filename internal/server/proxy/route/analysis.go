@@ -83,7 +83,7 @@ func buildPlan(query *Query, schemas []string, statement lexemes, remainingSteps
 		return a.plan
 	}
 	if refusal := a.tryPlan(); refusal != nil {
-		a.plan = &Plan{}
+		a.plan = &Plan{IsUnparsed: true}
 		clear(a.rewrites)
 		a.planByWords(summarize(statement), refusal)
 	}

@@ -168,6 +168,8 @@ type Plan struct {
 	// InsertedTables has the co-located tables into which it inserts. For each of SequenceTables, currval or lastval names
 	// the row that the session has inserted last, whose shard counts like that of a key.
 	InsertedTables, SequenceTables []*Table
+	// IsUnparsed means that the planner has no parse tree of the statement, whose syntax may so be invalid.
+	IsUnparsed bool
 	// Refusal is set for the kind Refused.
 	Refusal *Refusal
 	// Shape is the text without values and comments, and without repetitions in lists. Fingerprint is its hash.

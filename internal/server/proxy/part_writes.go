@@ -1,0 +1,93 @@
+package proxy
+
+import (
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
+)
+
+// The planner only predicts which part of a transaction writes. Before any other part is rolled back or committed, its
+// server confirms that it has no write or row lock. So a wrong prediction gives an error, and never loses a write.
+
+// A transaction id alone proves no write: nextval and txid_current assign one too, and it outlasts a ROLLBACK TO. A
+// write or row lock also holds a lock on its table, which a ROLLBACK TO releases.
+const (
+	hasTransactionID = "pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"
+	hasWriteLock     = `EXISTS (SELECT FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid()
+		AND locktype IN ('relation', 'object') AND mode NOT IN ('AccessShareLock', 'SIReadLock') AND (mode <> 'RowExclusiveLock'
+			OR NOT EXISTS (SELECT FROM pg_catalog.pg_sequence WHERE seqrelid = relation)))`
+	// hasWrittenQuery returns no row without a transaction id. requireNoWriteQuery fails after a write.
+	hasWrittenQuery     = "SELECT " + hasWriteLock + " WHERE " + hasTransactionID
+	requireNoWriteQuery = "SELECT 1 / (NOT " + hasWriteLock + ")::pg_catalog.int4 WHERE " + hasTransactionID
+)
+
+var errLostWrite = &route.Refusal{
+	Reason: "a statement that seemed only to read has written on one side, and the transaction then used another",
+	Fix:    "Run that statement in a transaction of its own.",
+}
+
+// determineBinding asks the undetermined side whether the transaction has written or locked rows there.
+func (s *session) determineBinding() error { return s.verifyPart(s.routing.transaction.undetermined) }
+
+// verifyPart binds the transaction to target if it has written there.
+func (s *session) verifyPart(target *side) error {
+	transaction := &s.routing.transaction
+	values, err := s.runQuery(destination{side: target}, hasWrittenQuery)
+	switch {
+	case err != nil:
+		return err
+	case len(values) == 0 || values[0] != "t":
+		// Whatever has assigned the id is committed with the transaction.
+		s.server.part.hasState, s.server.part.isUnverified = s.server.part.hasState || len(values) > 0, false
+	case transaction.bound == nil:
+		transaction.bindAfterWrite(target)
+	case transaction.bound.database != target.database:
+		return route.ErrTwoSides
+	}
+	if transaction.undetermined != nil && transaction.undetermined.database == target.database {
+		transaction.undetermined = nil
+	}
+	return nil
+}
+
+// requireOneWriteSide precedes a commit. After it, no part but that of getCurrentSide has a write.
+func (s *session) requireOneWriteSide() error {
+	transaction := &s.routing.transaction
+	for s.hasOtherParts() {
+		unverified := s.findConnection(func(server *serverConnection) bool {
+			return s.isPart(server) && server.part.isUnverified &&
+				(transaction.bound == nil || transaction.bound.database != server.database)
+		})
+		if unverified == nil {
+			break
+		}
+		if err := s.verifyPart(unverified.side); err != nil {
+			return err
+		}
+	}
+	return transaction.lostWrite
+}
+
+// sendWriteCheck precedes the rollback of a part of a transaction that goes on, in the same round trip. It reports
+// whether it has sent the check, which recordWriteCheck then has to follow.
+func (s *session) sendWriteCheck() (isSent bool) {
+	server, transaction := s.server, &s.routing.transaction
+	if !s.isPart(server) || !server.part.isUnverified || server.isIdle() || server.isSkipping || transaction.isFailed ||
+		server.status != pgwire.StatusIdle && server.status != pgwire.StatusInTransaction ||
+		server.part.logCount < len(transaction.log) {
+		return false
+	}
+	s.routing.attempt.ownFailure = nil
+	server.sendQuery(forRouting, requireNoWriteQuery)
+	return true
+}
+
+func (s *session) recordWriteCheck() {
+	const divisionByZero = "22012"
+	switch failure := s.routing.attempt.ownFailure; {
+	case failure == nil:
+	case failure.Code == divisionByZero:
+		s.routing.transaction.lostWrite = errLostWrite
+	default:
+		s.routing.transaction.lostWrite = statementError{failure}
+	}
+}
