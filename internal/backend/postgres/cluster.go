@@ -136,7 +136,9 @@ func (c *Cluster) CheckStart(ctx context.Context) error {
 func (c *Cluster) CheckReady(ctx context.Context) error { return setup.CheckReady(ctx, &c.base) }
 
 // NewMigrator returns the Migrator of c.
-func (c *Cluster) NewMigrator() migrate.Migrator { return migrate.NewMigrator(&c.base) }
+func (c *Cluster) NewMigrator() migrate.Migrator {
+	return migrate.NewMigrator(&c.base, func(ctx context.Context) ([]string, error) { return c.AwaitTotal(ctx, nil) })
+}
 
 // Retire drops the slots and publications of a finished split. No node may be running.
 func (c *Cluster) Retire(ctx context.Context) error { return setup.Retire(ctx, &c.base) }

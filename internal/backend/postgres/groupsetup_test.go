@@ -80,6 +80,7 @@ func (s *orderSplit) openGroup(group string) *orderSplit {
 	}
 	cluster, err := postgres.OpenCluster(settings, s.schema, nil, slog.Default())
 	requireNoError(s.T, err)
+	cluster.FlushStreams = s.flushStreams
 	s.Cleanup(func() { _ = cluster.Close() })
 	s.cluster, s.table, s.total, s.stores = cluster, "orders", cluster.Total, []postgres.Store{cluster.Total}
 	for _, shard := range cluster.Shards {

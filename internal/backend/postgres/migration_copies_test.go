@@ -23,6 +23,7 @@ func (s *split) openWithCombinedCopy(server *testServer, databases *config.Postg
 		CombinedCopies: []config.CombinedCopy{{Name: "bi", Database: config.Database{URL: copyURL}}}}
 	cluster, err := postgres.OpenCluster(settings, s.schema, nil, slog.Default())
 	requireNoError(s.T, err)
+	cluster.FlushStreams = s.flushStreams
 	s.Cleanup(func() { _ = cluster.Close() })
 	requireNoError(s.T, s.runStep(func() error {
 		_, err := cluster.Copies[0].Join(s.ctx, &change.Join{Log: change.TotalLog, Owners: []change.Ownership{{Epoch: change.InitialEpoch}}})

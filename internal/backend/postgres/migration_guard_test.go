@@ -108,10 +108,10 @@ func TestShardsLoseOnlyTheGrantsThatTheSourceHasRevoked(t *testing.T) {
 	s.waitForCutoverRefusal("REVOKE DELETE ON TABLE shipments FROM PUBLIC")
 	s.runMigration(cluster, "")
 	s.handOff(true)
-	s.exec(s.source, "REVOKE SELECT ON shipments FROM PUBLIC") // A write side follows only a migration's REVOKE.
+	s.exec(s.source, "REVOKE SELECT ON shipments FROM PUBLIC")
 	s.runMigration(cluster, "REVOKE UPDATE ON shipments FROM PUBLIC; GRANT UPDATE (note) ON shipments TO PUBLIC")
 	s.assertQuery(s.shards[0], `SELECT array_agg(type) FROM unnest('{SELECT,UPDATE,DELETE,TRUNCATE}'::text[]) type
-		WHERE has_table_privilege('public', 'shipments', type)`, "{SELECT,TRUNCATE}")
+		WHERE has_table_privilege('public', 'shipments', type)`, "{TRUNCATE}")
 	s.assertQuery(s.shards[0], "SELECT has_column_privilege('public', 'shipments', 'note', 'UPDATE')", "true")
 }
 
@@ -126,7 +126,7 @@ func TestMigrationRevokesAGrantThatTheSourceAlreadyLacks(t *testing.T) {
 	s.exec(s.shards[0], `GRANT TRUNCATE, TRIGGER ON shipments TO PUBLIC;
 		GRANT UPDATE ("sent FROM ""x") ON shipments TO pg_monitor WITH GRANT OPTION`)
 	s.runMigration(cluster, revoke+"; DO 'BEGIN REVOKE TRUNCATE, UPDATE ON shipments FROM PUBLIC, pg_monitor; END'")
-	s.assertQuery(s.shards[0], listPrivileges, "{SELECT,INSERT,TRIGGER}")
+	s.assertQuery(s.shards[0], listPrivileges, "{SELECT,TRIGGER}")
 	s.assertQuery(s.shards[0], "SELECT has_any_column_privilege('pg_monitor', 'shipments', 'UPDATE')", "false")
 	s.assertQuery(s.source, listPrivileges, "{SELECT}")
 }

@@ -83,7 +83,7 @@ func TestShardThatRestartsDuringAMigrationTakesWrites(t *testing.T) {
 	s, cluster := newMigratableSplit(t, shipmentsSetup)
 	s.handOff(true)
 	requireNoError(t, s.runStep(func() error {
-		_, err := cluster.NewMigrator().AlterSource(s.ctx, s.schema.GetLatest(), "ALTER TABLE shipments ADD CHECK (note <> '')", acceptStep)
+		_, err := cluster.NewMigrator().AlterSource(s.ctx, s.schema.GetLatest(), "ALTER TABLE shipments ALTER note SET DEFAULT 'new'", acceptStep)
 		return err
 	}))
 	s.restoreShardWithoutIndex("")

@@ -30,7 +30,7 @@ func (s *split) openCluster(shardsURL string, count int) *postgres.Cluster {
 	for _, shard := range cluster.Shards {
 		s.stores = append(s.stores, shard)
 	}
-	s.topology = change.NewTopology(cluster.Total, cluster.ListShardStores(), nil)
+	s.topology, cluster.FlushStreams = change.NewTopology(cluster.Total, cluster.ListShardStores(), nil), s.flushStreams
 	return cluster
 }
 

@@ -1,6 +1,7 @@
 package postgres_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 )
@@ -27,9 +28,21 @@ func TestShardsFollowAMigrationOfTheGrantsOnUsedObjects(t *testing.T) {
 	s.handOff(true)
 	s.runMigration(cluster, grant)
 	assertPrivileges("ttttt")
-	s.exec(s.source, revoke) // A write side follows only a migration's REVOKE.
-	s.runMigration(cluster, "REVOKE TRUNCATE ON shipments FROM PUBLIC")
-	assertPrivileges("ttttt")
+	// The coordinator starts a migration after a direct REVOKE, and after the GRANT that reverses it.
+	for _, step := range [][2]string{{revoke, "fffff"}, {grant, "ttttt"}} {
+		if cluster.NewMigrator().HasOutdatedShard(s.ctx) {
+			t.Fatal("HasOutdatedShard is true after a migration")
+		}
+		s.exec(s.source, step[0])
+		s.waitUntil(func() error {
+			if !cluster.NewMigrator().HasOutdatedShard(s.ctx) {
+				return errors.New("HasOutdatedShard is false after " + step[0])
+			}
+			return nil
+		})
+		s.runMigration(cluster, "")
+		assertPrivileges(step[1])
+	}
 	s.runMigration(cluster, revoke+", pg_monitor")
 	assertPrivileges("fffff")
 	s.runMigration(cluster, "CREATE DOMAIN code AS int; REVOKE USAGE ON TYPE code FROM PUBLIC; ALTER TABLE shipments ADD code code")
@@ -68,7 +81,7 @@ func TestRepeatedRevokeEndsAnInheritedSchemaGrant(t *testing.T) {
 			revoke := "REVOKE USAGE ON SCHEMA public FROM " + grantee
 			s, cluster := newMigratableSplit(t, usedObjectsSetup+grants+setup)
 			s.handOff(true)
-			s.exec(s.source, revoke+", pg_checkpoint")
+			s.exec(s.source, revoke)
 			s.runMigration(cluster, revoke)
 			s.assertQuery(s.shards[0], "SELECT has_schema_privilege('pg_monitor', 'shard_0', 'USAGE')", "false")
 			s.assertQuery(s.shards[0], "SELECT has_schema_privilege('pg_checkpoint', 'shard_0', 'USAGE')", "true")

@@ -34,8 +34,10 @@ type Migrator interface {
 	AlterCopies(ctx context.Context, next *schema.Schema, checkCurrent CheckFunc) error
 	// BuildIndexes runs the index statements of script, and gives the other tables what the source has besides columns.
 	BuildIndexes(ctx context.Context, script string, checkCurrent CheckFunc) error
-	// HasOutdatedShard reports whether a shard that is a write side has lost a migration.
+	// HasOutdatedShard reports whether a shard that is a write side has lost a migration, or has an outdated grant.
 	HasOutdatedShard(ctx context.Context) bool
+	// HasDueRequest reports whether a proxy has committed DDL for which no migration has begun.
+	HasDueRequest(ctx context.Context) bool
 }
 
 // CheckFunc returns an error if the caller must not continue.

@@ -135,7 +135,7 @@ func (s *Service) findLostMigrations(ctx context.Context, intent *controller.Sta
 	}
 }
 
-// findLostShardMigration returns the operation that gives a restored shard the source's definition again, or nil.
+// findLostShardMigration returns the operation that gives the shards the source's definition, or nil.
 // One that has failed is not repeated for the same loss.
 func (s *Service) findLostShardMigration(ctx context.Context, intent *controller.State) *lifecycle.Operation {
 	if !intent.IsStarted || s.Hooks.Migrator == nil {
@@ -143,10 +143,12 @@ func (s *Service) findLostShardMigration(ctx context.Context, intent *controller
 	}
 	ctx, cancel := context.WithTimeout(ctx, reissueInterval)
 	defer cancel()
-	if !s.Hooks.Migrator.HasOutdatedShard(ctx) {
+	switch {
+	case s.Hooks.Migrator.HasDueRequest(ctx):
+	case !s.Hooks.Migrator.HasOutdatedShard(ctx):
 		s.shardMigration = nil
 		return nil
-	} else if s.shardMigration != nil && intent.FindFailure(s.shardMigration.ID) != nil {
+	case s.shardMigration != nil && intent.FindFailure(s.shardMigration.ID) != nil:
 		return nil
 	}
 	s.shardMigration = &lifecycle.Operation{Kind: lifecycle.KindMigrate, Script: new(""), SchemaRevision: intent.SchemaRevision + 1}

@@ -84,6 +84,8 @@ BEGIN
   ELSIF {is_shard} AND EXISTS (SELECT FROM {meta}.flag WHERE name = 'lacks migration') THEN
     RAISE 'table % was restored from before a migration, which tablesplit has yet to repeat', {table_literal}
       USING ERRCODE = 'TS002', HINT = 'Retry the transaction. The migration needs a splitter and every table.';
+  ELSIF {is_shard} AND EXISTS (SELECT FROM {meta}.write_pause WHERE expires_at > clock_timestamp()) THEN
+    RAISE 'table % is paused for a migration', {table_literal} USING ERRCODE = 'TS002', HINT = 'Retry the transaction.';
   ELSIF state.fenced_shard IS NOT NULL THEN
     RAISE 'shard % of table % is fenced for a handoff', state.fenced_shard, {table_literal}
       USING ERRCODE = 'TS002', HINT = 'Retry the transaction.';

@@ -31,13 +31,15 @@ var (
 type OwnerRow struct {
 	change.Ownership
 	IsExpired, IsUnconfirmed, LacksMigration bool
+	// IsPaused means that a migration holds the writes. See migrate/write_pause.go.
+	IsPaused bool
 }
 
 func QueueOwnerRead(batch *pgx.Batch, statement string, shards []int) *[]OwnerRow {
 	owners := new([]OwnerRow)
 	batch.Queue(statement, shards).Query(func(rows pgx.Rows) error {
 		var owner OwnerRow
-		fields := []any{&owner.Shard, &owner.Epoch, &owner.Fence, &owner.IsExpired, &owner.IsUnconfirmed, &owner.LacksMigration}
+		fields := []any{&owner.Shard, &owner.Epoch, &owner.Fence, &owner.IsExpired, &owner.IsUnconfirmed, &owner.LacksMigration, &owner.IsPaused}
 		_, err := pgx.ForEachRow(rows, fields, func() error {
 			*owners = append(*owners, owner)
 			return nil

@@ -64,7 +64,8 @@ func (b *binder) buildMetadataStatements() metadataStatements {
 			replicated_row_count = replicated_row_count + $5, write_period = greatest(write_period, ` + writePeriod + `)
 			WHERE ctid = (SELECT tuple FROM ` + buildStateLookup("$1", "") + ")"),
 		ReadOwners: s.Expand(`SELECT shard, epoch, fence, ` + isExpiredCondition + `, ` + IsUnconfirmedCondition + `,
-			` + FlagLacksMigration.BuildCondition() + ` FROM {meta}.ownership WHERE shard = ANY($1) ORDER BY shard`),
+			` + FlagLacksMigration.BuildCondition() + `, EXISTS (SELECT FROM {meta}.write_pause WHERE expires_at > clock_timestamp())
+			FROM {meta}.ownership WHERE shard = ANY($1) ORDER BY shard`),
 		writeOwnership: s.Expand(`UPDATE {meta}.ownership SET epoch = $2, is_owner = $3, fence = $4,
 			fence_expires_at = clock_timestamp() + $5, released_fence = CASE WHEN epoch = $2 THEN released_fence ELSE fence END,
 			overrun_count = (SELECT last_value FROM {meta}.overrun_count) WHERE shard = $1`),

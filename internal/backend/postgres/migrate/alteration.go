@@ -22,6 +22,12 @@ type alteration struct {
 	isInstalled bool
 	// wasAltered means that someone else has altered the table since its definition was accepted.
 	wasAltered, hasRunScript bool
+	// isCutOver means that the table is the source's, and that a shard is a write side.
+	isCutOver bool
+	// isClients means that the transaction is a ClientTransaction, and mayContinue that more statements may follow in it.
+	isClients, mayContinue bool
+	// hasReadRows means that the user's statements have read a co-located table.
+	hasReadRows bool
 }
 
 func (a *alteration) begin(ctx context.Context, checkCurrent checkFunc) error {
@@ -102,9 +108,11 @@ func (a *alteration) planMigration(
 			description,
 		)
 	}
-	check := tabledef.TableCheck{Store: a.store, Connection: a.connection, AcceptsUnvalidated: true}
-	if err := check.RequireNoProblem(ctx); err != nil {
-		return migration, err
+	if !a.mayContinue {
+		check := tabledef.TableCheck{Store: a.store, Connection: a.connection, AcceptsUnvalidated: true}
+		if err := check.RequireNoProblem(ctx); err != nil {
+			return migration, err
+		}
 	}
 	if migration, err = table.PlanMigration(current, missingValues); err != nil {
 		return migration, err

@@ -1,10 +1,12 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
@@ -97,6 +99,10 @@ func (m Migrator) alterSkippedSinks(ctx context.Context, checkCurrent checkFunc)
 func (m Migrator) alterStores(
 	ctx context.Context, stores []*meta.Store, next *schema.Schema, missingValues map[string]string, checkCurrent checkFunc,
 ) error {
+	sourceSnapshot, err := m.readSourceSnapshot(ctx)
+	if err != nil {
+		return err
+	}
 	sourceMembers, err := m.readSourceMembers(ctx)
 	if err != nil {
 		return err
@@ -120,6 +126,7 @@ func (m Migrator) alterStores(
 				a = copyAlteration{
 					alteration: alteration{store: store, connection: connection}, next: next, missingValues: missingValues,
 					installer: tabledef.TableDefinition{Store: store}.NewInstaller(blueprint, connection), sourceMembers: sourceMembers,
+					sourceSnapshot: sourceSnapshot,
 				}
 				return a.run(ctx, checkCurrent)
 			})
@@ -183,17 +190,28 @@ func (m Migrator) readMissingValues(ctx context.Context, next *schema.Schema) (v
 
 // synchronizeCopies includes the write sides, unlike a repeated start. A table that is still loading follows by itself.
 func (m Migrator) synchronizeCopies(ctx context.Context) error {
-	err := meta.ForEachStore(m.listFollowers(), func(_ int, store *meta.Store) error {
-		var isLoaded bool
-		err := store.Binder.ConnectMetadata(ctx, store.Pools.Sink, func(connection *pgx.Conn, _ *meta.Binding) error {
+	var hasFailedWriteSide atomic.Bool
+	err := meta.ForEachStore(m.listFollowers(), func(_ int, store *meta.Store) (err error) {
+		var isLoaded, isSink bool
+		defer func() { hasFailedWriteSide.CompareAndSwap(false, err != nil && !isSink) }()
+		err = store.Binder.ConnectMetadata(ctx, store.Pools.Sink, func(connection *pgx.Conn, _ *meta.Binding) error {
 			// The update makes endLoad read the source's definition again.
-			return connection.QueryRow(ctx, store.Expand("UPDATE {meta}.store SET is_loaded = is_loaded RETURNING is_loaded")).Scan(&isLoaded)
+			const query = `UPDATE {meta}.store SET is_loaded = is_loaded
+				RETURNING is_loaded, NOT EXISTS (SELECT FROM {meta}.ownership WHERE is_owner)`
+			return connection.QueryRow(ctx, store.Expand(query)).Scan(&isLoaded, &isSink)
 		})
 		if !isLoaded {
 			return meta.IgnoreNotInstalled(err)
 		}
+		if store.HasLog() {
+			// Only the mirror can move rows out of a default partition. Synchronize reports a partition that is missing.
+			_ = tabledef.MirrorPartitions(ctx, store)
+		}
 		return reopenAfterMigration(ctx, store, tabledef.TableDefinition{Store: store}.Synchronize(ctx))
 	})
+	if m.cluster.Total != nil && !hasFailedWriteSide.Load() {
+		err = cmp.Or(m.changeRequests(ctx, finishRequests), err)
+	}
 	if err != nil || m.cluster.Total == nil {
 		return err
 	}

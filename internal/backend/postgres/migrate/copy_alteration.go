@@ -19,6 +19,8 @@ type copyAlteration struct {
 	next          *schema.Schema
 	missingValues map[string]string
 	sourceMembers []memberState
+	// sourceSnapshot is the result of readSourceSnapshot.
+	sourceSnapshot string
 	// changesColumns is set by run if the table does not have exactly the columns of next.
 	changesColumns bool
 }
@@ -119,10 +121,13 @@ func (a *copyAlteration) alterTables(ctx context.Context, before *pgtable.Table,
 	if err == nil {
 		err = a.alterMembers(ctx, members)
 	}
-	if err != nil {
+	if err == nil {
+		err = a.installer.ApplyWithoutScan(ctx, isLoaded, isOwner)
+	}
+	if err != nil || !isOwner {
 		return err
 	}
-	return a.installer.ApplyWithoutScan(ctx, isLoaded, isOwner)
+	return a.endPauses(ctx)
 }
 
 // repairIfRowsDiffer starts a repair if the user's own alteration has left other values than the source's,

@@ -62,29 +62,40 @@ func (a *alteration) countMigration(ctx context.Context, sides []writeSide) (cou
 
 // checkWriteSides returns Refused if one of sides cannot follow the source, which had count migrations. If it has to ask
 // them, it first rolls the alteration back, so that the application does not wait for their answers.
-func (a *alteration) checkWriteSides(ctx context.Context, sides []writeSide, count int64) (isRolledBack bool, err error) {
+func (a *alteration) checkWriteSides(ctx context.Context, sides []writeSide, policyRoles []string, count int64) (isRolledBack bool, err error) {
 	if len(sides) == 0 {
 		return false, nil
 	}
-	group, err := a.store.Catalog.DescribeGroup(ctx, a.connection)
-	if err != nil {
-		return false, err
-	}
-	blueprint, err := pgddl.ReadObjectBlueprint(ctx, a.connection, group)
+	blueprint, err := a.readObjectBlueprint(ctx)
 	isAhead := func(side writeSide) bool { return side.migrationCount > count }
-	if err != nil || !blueprint.UsesRelations() && !slices.ContainsFunc(sides, isAhead) {
+	if err != nil || !blueprint.UsesRelations() && len(policyRoles) == 0 && !slices.ContainsFunc(sides, isAhead) {
 		return false, err
 	}
 	if _, err := a.connection.Exec(ctx, "ROLLBACK"); err != nil {
 		return true, err
 	}
-	return true, meta.ForEachStore(listStores(sides), func(i int, _ *meta.Store) error {
-		return sides[i].checkBlueprint(ctx, blueprint, count)
+	return true, checkBlueprintOnSides(ctx, sides, blueprint, policyRoles, count)
+}
+
+func (a *alteration) readObjectBlueprint(ctx context.Context) (*pgddl.Blueprint, error) {
+	group, err := a.store.Catalog.DescribeGroup(ctx, a.connection)
+	if err != nil {
+		return nil, err
+	}
+	return pgddl.ReadObjectBlueprint(ctx, a.connection, group)
+}
+
+func checkBlueprintOnSides(ctx context.Context, sides []writeSide, blueprint *pgddl.Blueprint, policyRoles []string, sourceCount int64) error {
+	return meta.ForEachStore(sides, func(_ int, side writeSide) error {
+		return side.checkBlueprint(ctx, blueprint, policyRoles, sourceCount)
 	})
 }
 
-func (w writeSide) checkBlueprint(ctx context.Context, blueprint *pgddl.Blueprint, sourceCount int64) error {
+func (w writeSide) checkBlueprint(ctx context.Context, blueprint *pgddl.Blueprint, policyRoles []string, sourceCount int64) error {
 	return w.Pools.Connect(ctx, w.Pools.Sink, func(connection *pgx.Conn) error {
+		if err := w.requireRoles(ctx, connection, policyRoles); err != nil {
+			return err
+		}
 		installer := tabledef.TableDefinition{Store: w.Store}.NewInstaller(blueprint, connection)
 		if w.migrationCount > sourceCount {
 			if names, err := installer.ListReplacedObjects(ctx); err != nil {
@@ -116,16 +127,19 @@ func (m Migrator) copyMigrationCount(ctx context.Context) error {
 	return meta.ForEachStore(m.cluster.Shards, func(_ int, store *meta.Store) error { return meta.StoreMigrationCount(ctx, store, count) })
 }
 
-// HasOutdatedShard reports whether a shard that is a write side has lost a migration, as by a restore. It returns false
-// while a table does not answer, because a migration would wait for that table.
+// HasOutdatedShard reports whether a shard that is a write side has lost a migration, as by a restore, or has a
+// privilege that was revoked directly on the source. It returns false while a table does not answer, because a migration would wait for that table.
 func (m Migrator) HasOutdatedShard(ctx context.Context) bool {
 	if m.cluster.Total == nil {
 		return false
 	}
 	count, err := meta.ReadMigrationCount(ctx, m.cluster.Total)
-	if count == 0 || err != nil {
+	hasChangedGrant := err == nil && m.hasChangedGrant(ctx)
+	if count == 0 && !hasChangedGrant || err != nil {
 		return false
 	}
 	sides, err := m.listWriteSides(ctx)
-	return err == nil && slices.ContainsFunc(sides, func(side writeSide) bool { return side.migrationCount < count || side.lacksMigration })
+	return err == nil && slices.ContainsFunc(sides, func(side writeSide) bool {
+		return hasChangedGrant || side.migrationCount < count || side.lacksMigration
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
@@ -36,6 +37,15 @@ const lockHoldersQuery = `SELECT array_agg(virtualtransaction), coalesce(min(pid
 	WHERE relation IN (SELECT to_regclass(name) FROM unnest($1::text[]) name)
 		AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
 		AND granted AND mode <> 'ShareUpdateExclusiveLock' AND (virtualtransaction = ANY($2)) IS NOT FALSE`
+
+// requireNoLockHolder returns Unavailable if waitForLockHolders finds one.
+func requireNoLockHolder(ctx context.Context, stores []*meta.Store, timeout time.Duration) error {
+	holders, err := waitForLockHolders(ctx, stores, timeout)
+	if len(holders) > 0 {
+		return failure.New(failure.Unavailable, "%v", holders[0])
+	}
+	return err
+}
 
 // waitForLockHolders waits until the transactions that now hold the tables of stores have ended.
 // It returns one that has outlasted timeout for each store that has any.

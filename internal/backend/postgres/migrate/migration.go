@@ -28,10 +28,17 @@ type checkFunc = func(context.Context) error
 // Migrator changes the tables of a Cluster. The user's SQL runs only on the source. The other tables follow its
 // catalog, as they did when they were created, so they get the same value for now() and need not have its schema's
 // name.
-type Migrator struct{ cluster *meta.Cluster }
+type Migrator struct {
+	cluster     *meta.Cluster
+	awaitTotal  AwaitTotalFunc
+	definitions *definitionCache
+	grants      *grantWatch
+}
 
 // NewMigrator returns the Migrator of c.
-func NewMigrator(c *meta.Cluster) Migrator { return Migrator{c} }
+func NewMigrator(c *meta.Cluster, awaitTotal AwaitTotalFunc) Migrator {
+	return Migrator{c, awaitTotal, &definitionCache{}, &grantWatch{}}
+}
 
 // listFollowers returns the tables that follow the source's definition.
 func (m Migrator) listFollowers() []*meta.Store {

@@ -58,14 +58,10 @@ func (a *alteration) listForeignKeys(ctx context.Context) ([]pgddl.ForeignKey, e
 	return tabledef.ListForeignKeys(ctx, a.store, a.connection)
 }
 
-// sampleNewForeignKeys returns an error if a key that is not among oldKeys joins rows of different shard keys. The
+// sampleNewForeignKeys returns an error if one of keys that is not among oldKeys joins rows of different shard keys. The
 // application waits meanwhile, so it gives up soon, and leaves the rest to requireRelaxedConstraints.
-func (a *alteration) sampleNewForeignKeys(ctx context.Context, oldKeys []pgddl.ForeignKey) error {
+func (a *alteration) sampleNewForeignKeys(ctx context.Context, oldKeys, keys []pgddl.ForeignKey) error {
 	const queryCanceled, timeout = "57014", 300 * time.Millisecond
-	keys, err := a.listForeignKeys(ctx)
-	if err != nil {
-		return err
-	}
 	for _, key := range keys {
 		if !key.MayJoinShards() || slices.ContainsFunc(oldKeys, func(old pgddl.ForeignKey) bool { return old.OID == key.OID }) {
 			continue

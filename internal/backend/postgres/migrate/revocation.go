@@ -3,6 +3,8 @@ package migrate
 import (
 	"context"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -12,18 +14,52 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
 )
 
-// recordRevocations follows a migration's SQL. oldGrants is the result of tabledef.recordGrants before it.
-func (a *alteration) recordRevocations(ctx context.Context, oldGrants []string) error {
+// recordRevocations makes the write sides lose each known grant that the source lacks, however it was revoked.
+func (a *alteration) recordRevocations(ctx context.Context) error {
 	grants, err := tabledef.ListSourceGrants(ctx, a.store, a.connection, pgddl.HeldGrants)
-	if err != nil {
-		return err
-	}
-	revokedGrants, err := tabledef.QueryKnownGrants(ctx, a.store, a.connection, tabledef.ListRevokedGrants, grants)
-	if len(revokedGrants) > 0 {
-		_, err = a.connection.Exec(ctx, a.store.Expand(`UPDATE {meta}.known_grant SET is_revoked_by_migration = true
-			WHERE description = ANY($1) AND description = ANY($2)`), revokedGrants, oldGrants)
+	if err == nil {
+		_, err = a.connection.Exec(ctx, a.store.Expand(`UPDATE {meta}.known_grant SET is_revoked_by_migration = NOT is_revoked_by_migration
+			WHERE `+isChangedGrant), grants)
 	}
 	return err
+}
+
+// isChangedGrant holds for a row of known_grant that was revoked or given again since the last migration. $1 has the
+// source's grants.
+const isChangedGrant = "is_revoked_by_migration = (description = ANY(coalesce($1::text[], '{}')))"
+
+// grantWatch has the digests of the last definition in which no grant had changed.
+type grantWatch struct{ unchangedDigests atomic.Pointer[[2]string] }
+
+// hasChangedGrant reports whether a migration is due because of a REVOKE, or of a GRANT that reverses one. While a shard
+// is no write side, its cutover compares the grants. After other DDL on the columns, the operator runs the migration.
+func (m Migrator) hasChangedGrant(ctx context.Context) (hasChanged bool) {
+	source := m.cluster.Total
+	isCutOver, err := meta.QueryCondition(ctx, source, source.Expand("SELECT EXISTS (SELECT FROM {meta}.ownership WHERE NOT is_owner)"))
+	if err != nil || !isCutOver {
+		return false
+	}
+	current, err := m.definitions.get(ctx, m, time.Second)
+	if err != nil {
+		return false
+	}
+	digests := [2]string{current.tableDigest, current.objectDigest}
+	if unchanged := m.grants.unchangedDigests.Load(); unchanged != nil && *unchanged == digests {
+		return false
+	}
+	var isAltered bool
+	err = m.useSourceMetadata(ctx, func(connection *pgx.Conn) error {
+		grants, err := tabledef.ListSourceGrants(ctx, source, connection, pgddl.HeldGrants)
+		if err != nil {
+			return err
+		}
+		query := "SELECT EXISTS (SELECT FROM {meta}.known_grant WHERE " + isChangedGrant + "), {meta}.find_alteration() IS NOT NULL"
+		return connection.QueryRow(ctx, source.Expand(query), grants).Scan(&hasChanged, &isAltered)
+	})
+	if err == nil && !hasChanged {
+		m.grants.unchangedDigests.Store(&digests)
+	}
+	return err == nil && hasChanged && !isAltered
 }
 
 // listShardGrants returns the grants that any installed shard has on its table and on what that uses.

@@ -28,7 +28,7 @@ func (m Migrator) AlterSource(
 		return schema.Migration{}, err
 	}
 	err = step.run(ctx)
-	return step.migration, err
+	return step.plan.migration, err
 }
 
 // sourceStep is one call of AlterSource. It inspects the other tables before it locks the source, so that the
@@ -45,25 +45,22 @@ type sourceStep struct {
 	lockHolders []*lockHolder
 
 	// These fields are the results of the last attempt.
-	migration schema.Migration
-	members   memberChanges
+	plan changePlan
 	// awaitedStores have to be altered before the streams continue.
 	awaitedStores []*meta.Store
 	isCommitted   bool
 	// isRehearsed means that the write sides have been checked against an attempt that was rolled back.
 	isRehearsed bool
+	// needsPause means that such an attempt has depended on the rows.
+	needsPause bool
 }
 
 func (s *sourceStep) inspectStores(ctx context.Context) (err error) {
-	// The streams wait from the source's change until the last table's, so all must be reachable.
-	if err := meta.ForEachStore(s.cluster.Stores, func(_ int, store *meta.Store) error {
-		return store.Pools.Connect(ctx, store.Pools.Sink, func(connection *pgx.Conn) error {
-			return connection.Ping(ctx)
-		})
-	}); err != nil {
+	// The attempt explains metadata that is lost or foreign.
+	if err := s.changeRequests(ctx, startRequests); failure.IsTransient(err) {
 		return err
 	}
-	if s.viewColumns, err = listViewColumns(ctx, s.listFollowers()); err != nil {
+	if s.viewColumns, err = s.listViewColumns(ctx); err != nil {
 		return err
 	}
 	if source := s.cluster.Total; len(s.script.Statements) > 0 {
@@ -78,6 +75,10 @@ func (s *sourceStep) inspectStores(ctx context.Context) (err error) {
 	if s.writeSides, err = s.listWriteSides(ctx); err != nil {
 		return err
 	}
+	if len(s.script.Statements) > 0 && len(s.writeSides) > 0 {
+		// Otherwise a constraint could fail on rows that the application has already corrected.
+		_ = s.catchUpTotal(ctx, pausedCatchUpTimeout) // A script that depends on the rows repeats this.
+	}
 	if s.script.MayRevoke() {
 		s.shardGrants, err = s.listShardGrants(ctx)
 	}
@@ -88,10 +89,22 @@ func (s *sourceStep) run(ctx context.Context) error {
 	for hasWaited := false; !s.isCommitted; {
 		var attemptErr error
 		err := conn.RetryWhileLocked(ctx, func() error {
-			return s.connectToSource(ctx, func(connection *pgx.Conn) error {
-				attemptErr = s.attempt(ctx, &alteration{store: s.cluster.Total, connection: connection})
+			pause, err := s.pauseIfNeeded(ctx)
+			if err != nil {
+				return err
+			}
+			err = s.connectToSource(ctx, func(connection *pgx.Conn) error {
+				a := &alteration{store: s.cluster.Total, connection: connection, isCutOver: len(s.writeSides) > 0}
+				attemptErr = s.attempt(ctx, a, pause)
 				return attemptErr
 			})
+			// After a lost connection, the source may have committed.
+			if pause != nil && (s.isCommitted || conn.IsConnectionError(attemptErr)) {
+				pause.stopRenewal()
+			} else {
+				pause.release()
+			}
+			return err
 		})
 		if _, isHeld := errors.AsType[*lockHolder](attemptErr); isHeld && !hasWaited {
 			hasWaited = true
@@ -104,70 +117,54 @@ func (s *sourceStep) run(ctx context.Context) error {
 	return nil
 }
 
-// attempt commits the migration, or else returns an error or sets isRehearsed.
-func (s *sourceStep) attempt(ctx context.Context, a *alteration) (err error) {
+// pauseIfNeeded returns nil until an attempt has shown that the script depends on the rows.
+func (s *sourceStep) pauseIfNeeded(ctx context.Context) (pause *writePause, err error) {
+	if !s.needsPause {
+		return nil, nil
+	}
+	if err = s.catchUpTotal(ctx, catchUpTimeout); err == nil {
+		pause, err = s.pauseWrites(ctx, listStores(s.writeSides))
+	}
+	if errors.Is(err, ErrStaleRows) || conn.HasSQLState(err, conn.LockNotAvailable) {
+		return nil, failure.New(failure.Refused, "%v", err)
+	}
+	return pause, err
+}
+
+// attempt commits the migration, or else returns an error, or sets isRehearsed or needsPause.
+func (s *sourceStep) attempt(ctx context.Context, a *alteration, pause *writePause) (err error) {
 	if err := a.begin(ctx, s.checkCurrent); err != nil {
 		return err
 	}
-	isCutOver := len(s.writeSides) > 0
 	// Without the metadata, a column that the source has lost would count as dropped.
-	if !a.isInstalled && isCutOver {
+	if !a.isInstalled && a.isCutOver {
 		return failure.New(failure.Refused, meta.LostMigrationAdvice)
 	}
-	var oldConstraints []pgddl.GlobalConstraint
-	if isCutOver {
-		if oldConstraints, err = a.listGlobalConstraints(ctx, nil); err != nil {
-			return err
-		}
-	}
-	oldKeys, err := a.listForeignKeys(ctx)
+	before, err := a.readBaseline(ctx)
 	if err != nil {
 		return err
 	}
-	if err := a.runOnce(ctx, s.script, s.shardGrants, isCutOver); err != nil {
+	if err := a.runOnce(ctx, s.script, s.shardGrants); err != nil {
 		return err
 	}
-	if s.migration, err = a.planMigration(ctx, s.current); err != nil {
-		return err
-	}
-	if s.members, err = a.planMembers(ctx, oldKeys); err != nil {
-		return err
-	}
-	if isCutOver {
-		if err := a.requireNoNewGlobalConstraint(ctx, s.script, oldConstraints); err != nil {
-			return err
-		}
-		if err := a.sampleNewForeignKeys(ctx, oldKeys); err != nil {
-			return err
-		}
-	}
-	widenedNames, err := a.markWidening(ctx)
-	if err != nil {
+	if s.plan, err = a.checkChange(ctx, before, s.current, s.script); err != nil {
 		return err
 	}
 	if a.hasRunScript {
-		if err := s.checkFollowers(widenedNames); err != nil {
+		if err := s.checkFollowers(); err != nil {
 			return err
 		}
 	}
-	return s.commitUnlessRehearsing(ctx, a)
+	s.needsPause = a.isCutOver && s.plan.dependsOnRows
+	return s.commitUnlessRehearsing(ctx, a, pause)
 }
 
 // checkFollowers returns an error if a table that the streams would wait for cannot be altered now.
-func (s *sourceStep) checkFollowers(widenedNames []string) error {
-	switch {
-	case len(widenedNames) > 0:
-		s.awaitedStores = s.listFollowers()
-	case !s.migration.IsEmpty(), s.members.hasAddedColumn, len(s.members.droppedNames) > 0:
-		s.awaitedStores = listStores(s.writeSides)
+func (s *sourceStep) checkFollowers() error {
+	if err := checkViews(s.plan, s.viewColumns); err != nil {
+		return err
 	}
-	for _, column := range s.viewColumns {
-		isDropped := column.IsOnShard && slices.Contains(slices.Concat(s.migration.Dropped, s.members.droppedNames), column.ColumnName)
-		if isDropped || slices.Contains(widenedNames, column.ColumnName) {
-			return failure.New(failure.Refused, "view %s of %s uses column %q: drop or replace the view there first",
-				column.ViewName, column.StoreName, column.ColumnName)
-		}
-	}
+	s.awaitedStores = s.listAwaitedStores(s.plan, s.writeSides)
 	for _, holder := range s.lockHolders {
 		if slices.Contains(s.awaitedStores, holder.store) {
 			return holder
@@ -176,20 +173,42 @@ func (s *sourceStep) checkFollowers(widenedNames []string) error {
 	return nil
 }
 
-func (s *sourceStep) commitUnlessRehearsing(ctx context.Context, a *alteration) (err error) {
+func (s *sourceStep) commitUnlessRehearsing(ctx context.Context, a *alteration, pause *writePause) (err error) {
 	var count int64
 	if a.isInstalled {
 		if count, err = a.countMigration(ctx, s.writeSides); err != nil {
 			return err
 		}
+		if err := a.recordRevocations(ctx); err != nil {
+			return err
+		}
+	}
+	if len(s.plan.summary.RetypedColumns) > 0 {
+		if _, err := a.connection.Exec(ctx, a.store.Expand(meta.FlagWidening.BuildInsert())); err != nil {
+			return err
+		}
 	}
 	if !s.isRehearsed {
-		if isRolledBack, err := a.checkWriteSides(ctx, s.writeSides, count); err != nil || isRolledBack {
+		if isRolledBack, err := a.checkWriteSides(ctx, s.writeSides, s.plan.summary.PolicyRoles, count); err != nil || isRolledBack {
 			s.isRehearsed = err == nil
 			return err
 		}
 	}
-	err = a.commit(ctx, s.migration.Dropped)
+	if s.needsPause && pause == nil {
+		return nil
+	}
+	if pause != nil {
+		var transactionID string
+		// The shards' answers can take longer than limitAlteration allows.
+		const query = "SELECT pg_current_xact_id()::text FROM set_config('idle_in_transaction_session_timeout', '5s', true)"
+		if err := a.connection.QueryRow(ctx, query).Scan(&transactionID); err != nil {
+			return err
+		}
+		if err := pause.prepareCommit(ctx, transactionID, s.writeSides); err != nil {
+			return err
+		}
+	}
+	err = a.commit(ctx, s.plan.migration.Dropped)
 	s.isCommitted = err == nil
 	return err
 }

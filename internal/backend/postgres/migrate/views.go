@@ -23,7 +23,9 @@ const viewColumnsQuery = `SELECT $1::text, ev_class::regclass::text,
 	JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND refclassid = 'pg_class'::regclass AND refobjid = c.oid
 	JOIN pg_rewrite r ON r.oid = objid JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid`
 
-func listViewColumns(ctx context.Context, stores []*meta.Store) ([]viewColumn, error) {
+// listViewColumns fails unless every follower is reachable. The streams wait from the source's change until the last one's.
+func (m Migrator) listViewColumns(ctx context.Context) ([]viewColumn, error) {
+	stores := m.listFollowers()
 	columns := make([][]viewColumn, len(stores))
 	err := meta.ForEachStore(stores, func(i int, s *meta.Store) error {
 		return s.Pools.Connect(ctx, s.Pools.Sink, func(connection *pgx.Conn) (err error) {

@@ -12,21 +12,6 @@ import (
 // the old type would cut or round some of the new values without an error. So meta.FlagWidening holds the source's
 // stream until every table has the new type, and the combined copies get it before the shards that may write to them.
 
-// markWidening returns the columns that are wider than the source has accepted, and sets the flag if there are any.
-func (a *alteration) markWidening(ctx context.Context) (names []string, err error) {
-	if !a.isInstalled {
-		return nil, nil
-	}
-	query := a.store.Expand("SELECT {meta}.list_retyped_columns()")
-	if err := a.connection.QueryRow(ctx, query).Scan(&names); err != nil {
-		return nil, err
-	}
-	if len(names) > 0 {
-		_, err = a.connection.Exec(ctx, a.store.Expand(meta.FlagWidening.BuildInsert()))
-	}
-	return names, err
-}
-
 func (m Migrator) checkWidening(ctx context.Context) (isWidening bool, err error) {
 	source := m.cluster.Total
 	if source == nil {

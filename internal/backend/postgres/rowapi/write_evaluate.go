@@ -7,6 +7,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/backend/rowapi"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
 // unmatchedVersion stands for the version of a row that does not match the request's condition.
@@ -29,6 +30,9 @@ func (g *writeGroup) evaluate() {
 			request.err = g.store.Confirmation.NewUnconfirmedError(request.shard)
 		} else if request.err == nil && (*g.owners)[0].LacksMigration {
 			request.err = meta.NewLostMigrationError(g.store)
+		} else if request.err == nil && (*g.owners)[0].IsPaused {
+			cause := failure.New(failure.Unavailable, "%s is paused for a migration", g.store.Name)
+			request.err = meta.HeldError{Cause: cause, Timeout: meta.HoldTimeout}
 		}
 		if request.err == nil && g.isBatch && g.isLockedElsewhere(request.Key) {
 			request.err = errRowLocked

@@ -63,7 +63,7 @@ func buildMigrationScript(appliedNames []string) string {
 func buildFunctionScript(s *meta.Store) string {
 	script := meta.LifecycleScript + tabledef.TablesScript + strings.Join(sharedScripts, "")
 	if s.HasLog() {
-		script += recovery.DatabaseScript + capture.LogScript + fence.BuildFenceScript(s)
+		script += recovery.DatabaseScript + capture.LogScript + fence.BuildFenceScript(s) + migrate.ClientTransactionScript
 	}
 	return buildRevisionUpdate(functionScriptName) + script + meta.PrivilegesScript
 }

@@ -14,7 +14,7 @@ import (
 // The source records each grant that a shard may have got. That tells a revoked one from one that the operator has
 // given only on the shard, as to a backup role.
 //
-// A write side follows only the revocations of a migration, because the operator may make the old source read-only.
+// A write side follows the revocations that a migration has found. The coordinator starts one after a direct REVOKE.
 const (
 	// recordGrants returns its argument.
 	recordGrants = `WITH recorded AS (INSERT INTO {meta}.known_grant SELECT unnest($1::text[])

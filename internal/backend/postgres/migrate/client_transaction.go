@@ -1,0 +1,245 @@
+package migrate
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+// ClientTransaction is a migration whose first step is the transaction of a proxy's client, on the source. It is not
+// safe for concurrent use.
+//
+// The caller calls Check, and then PrepareCommit, commits, and calls AwaitWriteSides. If either of the first two fails,
+// it rolls back. In any case it calls Close.
+type ClientTransaction struct {
+	Migrator
+	// before is nil if beforeErr has prevented its read.
+	before    *definition
+	beforeErr error
+	pause     *writePause
+	// pauseErr is the result of a PauseWrites that has failed.
+	pauseErr error
+
+	// These fields are the results of the last Check.
+	writeSides    []writeSide
+	plan          changePlan
+	blueprint     *pgddl.Blueprint
+	transactionID string
+	// mayHaveCommitted means that the pause has to last until the shards are altered.
+	mayHaveCommitted bool
+}
+
+// BeginClientTransaction precedes the transaction's first statement that may change the catalog. maxAge is as in
+// definitionCache.get.
+func (m Migrator) BeginClientTransaction(ctx context.Context, maxAge time.Duration) *ClientTransaction {
+	t := &ClientTransaction{Migrator: m}
+	t.before, t.beforeErr = m.definitions.get(ctx, m, maxAge)
+	return t
+}
+
+// Effect is how a transaction has changed the catalog.
+type Effect struct {
+	// ChangesTables and ChangesObjects are for the two results of digest_definition().
+	ChangesTables, ChangesObjects bool
+	// lostRights has the entries of roleRights that the transaction has taken from a role.
+	lostRights []string
+}
+
+// IsEmpty reports whether the other tables have nothing to follow.
+func (e Effect) IsEmpty() bool {
+	return !e.ChangesTables && !e.ChangesObjects && len(e.lostRights) == 0
+}
+
+// QueryFunc runs a query with text parameters in the client's transaction, and returns the values of its rows as text.
+type QueryFunc = func(query string, arguments ...string) ([]string, error)
+
+// ReadEffect costs one cheap query unless the session has recently written to a catalog.
+func (t *ClientTransaction) ReadEffect(ctx context.Context, query QueryFunc) (effect Effect, err error) {
+	if values, err := query(catalogWritesQuery); err != nil || len(values) == 0 {
+		return effect, err
+	}
+	before := t.before
+	if before == nil {
+		// Another session sees the catalog without this transaction's changes, and the digests need no lock.
+		if before, err = t.readDigests(ctx, hex.EncodeToString([]byte("[]"))); err != nil {
+			return effect, meta.IgnoreNotInstalled(err)
+		}
+	}
+	values, err := query(t.cluster.Total.Expand(digestQuery), before.usedObjects)
+	if err != nil {
+		return effect, err
+	}
+	effect.ChangesTables, effect.ChangesObjects = values[0] != before.tableDigest, values[1] != before.objectDigest
+	if effect.lostRights, err = listLostRights(before.roleRights, values[2]); err == nil && t.before == nil && !effect.IsEmpty() {
+		err = failure.New(failure.Unavailable, "the definition from before the transaction is unknown: %v", t.beforeErr)
+	}
+	return effect, err
+}
+
+// PauseWrites returns nil once the total table has every row of the write sides, which then take no write until Close or
+// their alteration. With ErrStaleRows the transaction may continue, unless it depends on the rows. holdsLocks means that
+// its own locks may stop the streams.
+func (t *ClientTransaction) PauseWrites(ctx context.Context, holdsLocks bool) error {
+	if t.pause != nil || t.pauseErr != nil {
+		return t.pauseErr
+	}
+	sides, err := t.listWriteSides(ctx)
+	if err != nil || len(sides) == 0 {
+		return err
+	}
+	timeout := pausedCatchUpTimeout
+	if !holdsLocks {
+		timeout = catchUpTimeout
+		err = requireNoLockHolder(ctx, listStores(sides), conn.LockRetryTimeout)
+	}
+	if err == nil {
+		err = t.catchUpTotal(ctx, timeout)
+	}
+	if err == nil {
+		t.pause, err = t.pauseWrites(ctx, listStores(sides))
+	}
+	if errors.Is(err, ErrStaleRows) {
+		t.pauseErr = err
+	}
+	return err
+}
+
+// ResumeWrites follows a rollback of all the transaction's changes.
+func (t *ClientTransaction) ResumeWrites() {
+	go t.pause.release()
+	t.pause, t.pauseErr = nil, nil
+}
+
+// Check returns Refused if the other tables cannot follow the transaction. connection is the client's own, in a
+// savepoint that the caller rolls back. mayContinue leaves out the rules that a later statement could still satisfy.
+func (t *ClientTransaction) Check(ctx context.Context, connection *pgx.Conn, mayContinue bool) (err error) {
+	if t.writeSides, err = t.listWriteSides(ctx); err != nil {
+		return err
+	}
+	// A canceled query would close the connection.
+	ctx = context.WithoutCancel(ctx)
+	a := &alteration{
+		store: t.cluster.Total, connection: connection, isInstalled: true, isCutOver: len(t.writeSides) > 0,
+		isClients: true, mayContinue: mayContinue,
+	}
+	if err = a.detectRowReads(ctx); err == nil {
+		t.plan, err = a.checkChange(ctx, t.before.baseline, a.store.Options.Schema.GetLatest(), pgddl.Script{})
+	}
+	if err == nil && !mayContinue {
+		err = connection.QueryRow(ctx, "SELECT pg_current_xact_id()::text").Scan(&t.transactionID)
+	}
+	if err == nil && !mayContinue && a.isCutOver {
+		t.blueprint, err = a.readObjectBlueprint(ctx)
+	}
+	if err == nil || conn.IsConnectionError(err) || conn.HasSQLState(err, conn.LockNotAvailable, conn.RolledBackClass) {
+		return err
+	}
+	return failure.New(failure.Refused, "%s", conn.DescribeError(err))
+}
+
+// CheckRoles returns Refused if the transaction takes a right from a role that would keep it on a write side's server.
+func (t *ClientTransaction) CheckRoles(ctx context.Context, effect Effect) error {
+	if len(effect.lostRights) == 0 {
+		return nil
+	}
+	sides, err := t.listWriteSides(ctx)
+	if err != nil {
+		return err
+	}
+	return meta.ForEachStore(sides, func(_ int, side writeSide) error {
+		return side.requireNoRight(ctx, effect.lostRights, t.before.serverID)
+	})
+}
+
+// PrepareCommit returns nil if the other tables can follow now. The coordinator then migrates them after a commit, even
+// if this process ends.
+func (t *ClientTransaction) PrepareCommit(ctx context.Context) error {
+	if err := t.checkFollowers(ctx); err != nil {
+		return err
+	}
+	if t.plan.dependsOnRows {
+		if err := t.PauseWrites(ctx, true); err != nil {
+			return err
+		}
+	} else {
+		t.ResumeWrites()
+	}
+	if err := t.changeRequests(ctx, insertRequest, t.transactionID); err != nil {
+		return err
+	}
+	if t.pause != nil {
+		if err := t.pause.prepareCommit(ctx, t.transactionID, t.writeSides); err != nil {
+			return errors.Join(err, t.CancelCommit(ctx))
+		}
+	}
+	t.mayHaveCommitted = true
+	return nil
+}
+
+func (t *ClientTransaction) checkFollowers(ctx context.Context) error {
+	viewColumns, err := t.listViewColumns(ctx)
+	if err == nil {
+		err = checkViews(t.plan, viewColumns)
+	}
+	if err == nil {
+		err = requireNoLockHolder(ctx, t.listAwaitedStores(t.plan, t.writeSides), longTransactionAge)
+	}
+	if err != nil {
+		return err
+	}
+	count, err := meta.ReadMigrationCount(ctx, t.cluster.Total)
+	if err != nil {
+		return err
+	}
+	return checkBlueprintOnSides(ctx, t.writeSides, t.blueprint, t.plan.summary.PolicyRoles, count)
+}
+
+// CancelCommit follows a commit that the server has refused.
+func (t *ClientTransaction) CancelCommit(ctx context.Context) error {
+	t.mayHaveCommitted = false
+	return t.changeRequests(ctx, deleteRequest, t.transactionID)
+}
+
+// AwaitWriteSides follows the commit, and returns nil once every write side has its changes. It outlasts any fault that
+// a retry can overcome. migrate is `tablesplit migrate` without a file.
+func (t *ClientTransaction) AwaitWriteSides(ctx context.Context, migrate func(context.Context) error) error {
+	const condition = "transaction_id = $1::text::xid8"
+	for backoff := (wait.Backoff{MinDelay: 50 * time.Millisecond, MaxDelay: time.Second}); ; {
+		migrationErr := migrate(ctx)
+		isPending, err := t.hasRequest(ctx, condition, t.transactionID)
+		if migrationErr == nil || err == nil && !isPending {
+			t.mayHaveCommitted = false
+			return nil
+		}
+		// The refusal may also be that of another command in progress.
+		if hasFailed, _ := t.hasRequest(ctx, condition+" AND is_started", t.transactionID); hasFailed && failure.Is(migrationErr, failure.Refused) {
+			t.mayHaveCommitted = false
+			return migrationErr
+		}
+		if t.pause != nil && failure.Is(migrationErr, failure.Halted) {
+			t.pause.stopRenewal() // The application must not wait for the operator.
+		}
+		if !backoff.Sleep(ctx) {
+			return fmt.Errorf("the wait has ended after this error: %w", migrationErr)
+		}
+	}
+}
+
+// Close does not block.
+func (t *ClientTransaction) Close() {
+	if t.pause != nil && t.mayHaveCommitted {
+		t.pause.stopRenewal()
+		return
+	}
+	t.ResumeWrites()
+}

@@ -1,0 +1,5 @@
+-- See migrate/request.go.
+CREATE TABLE {meta}.migration_request (transaction_id xid8 PRIMARY KEY, is_started boolean NOT NULL DEFAULT false);
+
+-- See migrate/write_pause.go. transaction_id is the source's transaction, once that is about to commit.
+CREATE TABLE {meta}.write_pause (id text PRIMARY KEY, expires_at timestamptz NOT NULL, transaction_id xid8);
