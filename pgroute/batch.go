@@ -53,10 +53,11 @@ func (r *Router) RunBatch(ctx context.Context, shardKey any, queue func(batch *p
 }
 
 // sendToWriteSide follows the sides' refusals. It returns false if nothing has run and it does not know how to go on:
-// the route is old, a side is down, or keyText is not the key's own text and so names another shard.
+// the route is old, a side is down, or only the server knows the key's canonical text.
 func (r *Router) sendToWriteSide(
 	ctx context.Context, keyText string, queue func(*pgx.Batch, Table),
 ) (isFinal bool, err error) {
+	keyText, isCanonical := r.keyTexts.findCanonical(keyText)
 	shard := ComputeShard(keyText, len(r.shards))
 	// A pooler accepts a batch for a server that is down, and a batch that was sent cannot go to the other side.
 	if checkedAt := time.Duration(r.checkedAt[shard].Load()); checkedAt == 0 || time.Since(r.createdAt)-checkedAt > maxCheckAge {
@@ -67,7 +68,7 @@ func (r *Router) sendToWriteSide(
 		isOnShard := r.isOnShard[shard].Load() || !r.hasSource()
 		target, isInstalled := r.getSide(shard, isOnShard), isOnShard || r.isInstalled.Load()
 		sender, canSend := target.Database.(batchSender)
-		if !canSend {
+		if !canSend || isInstalled && !isCanonical {
 			break
 		}
 		// The check and the statements are one implicit transaction, which ends at the first error.

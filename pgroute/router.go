@@ -73,6 +73,7 @@ type Router struct {
 	isInstalled atomic.Bool
 	// lastRouteRead is nil before the first refreshRoutes.
 	lastRouteRead atomic.Pointer[time.Time]
+	keyTexts      keyTexts
 }
 
 // New returns a router for the table with the given name. shards is in shard order.
@@ -215,5 +216,9 @@ func (r *Router) checkSide(ctx context.Context, tx pgx.Tx, metadata string, keyT
 		r.isInstalled.Store(true)
 	}
 	query := fmt.Sprintf("SELECT key, CASE WHEN key = $1 THEN %[1]s.check_key(key) END FROM %[1]s.normalize_key($1) key", metadata)
-	return tx.QueryRow(ctx, query, *keyText).Scan(keyText, nil)
+	given := *keyText
+	if err := tx.QueryRow(ctx, query, given).Scan(keyText, nil); err != nil {
+		return err
+	}
+	return r.keyTexts.record(ctx, tx, metadata, given, *keyText)
 }

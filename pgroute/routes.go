@@ -2,7 +2,6 @@ package pgroute
 
 import (
 	"context"
-	"regexp"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -14,28 +13,23 @@ const (
 	sideLookupTimeout = 10 * time.Second
 )
 
-var (
-	// canonicalKey matches the text that PostgreSQL prints for an integer or a UUID. 32 digits would spell both.
-	canonicalKey = regexp.MustCompile(`^(0|-?[1-9]\d{0,30}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})$`)
-	// typeDependentKey matches every input of the number types and of uuid, and the padded inputs of char(n).
-	typeDependentKey = regexp.MustCompile(`(?i)^[\s\v]*[+-]?[\d.][\da-fox_.+\s\v-]*$|^\{?[\da-f-]{32,39}\}?$| $`)
-)
-
 // GetLastKnownSide returns the table that the router would try first for shardKey. An INSERT, UPDATE or DELETE can go
 // there without the check's cost, because the fence refuses it on the wrong side, and on the source during a partial
 // cutover. Repeat it with RunBatch after an error with CodeWrongSide, CodeFenced or CodeUnrouted.
 // A SELECT is not refused, and may return old rows.
 //
-// The shard of a string such as "042" or an upper-case UUID depends on the column's type. For those it queries the
-// write side, for at most 10 s.
+// The shard of a key depends on the column's type. So after a cutover the first call queries the write side, for at
+// most 10 s, as does one for a new key unless that is an integer, a UUID or a text as PostgreSQL prints it.
 func (r *Router) GetLastKnownSide(shardKey any) (Table, error) {
 	keyText, err := formatShardKey(shardKey)
 	if err != nil {
 		return Table{}, err
 	}
-	if canonicalKey.MatchString(keyText) || !typeDependentKey.MatchString(keyText) {
-		shard := ComputeShard(keyText, len(r.shards))
-		return r.getSide(shard, r.isOnShard[shard].Load() || !r.hasSource()).Table, nil
+	keyText, isCanonical := r.keyTexts.findCanonical(keyText)
+	shard := ComputeShard(keyText, len(r.shards))
+	// The source refuses an unrouted write unless it owns every shard, but a wrong shard would match no row.
+	if isOnShard := r.isOnShard[shard].Load() || !r.hasSource(); isCanonical || !isOnShard || len(r.shards) == 1 {
+		return r.getSide(shard, isOnShard).Table, nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), sideLookupTimeout)
 	defer cancel()

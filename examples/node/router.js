@@ -23,6 +23,7 @@ const PROBE_DELAY_MS = 500;
 /**
  * @typedef {import("pg").PoolClient} Client
  * @typedef {{pool: import("pg").Pool, schema?: string}} Table The table on one side.
+ * @typedef {string|Date} Key A Date goes to the server as node-postgres formats it in the application's statements.
  * @typedef {{isOnShard: boolean, client?: Client, normalized?: string, error?: any}} Outcome
  *   An open transaction that has run the side check, or an error.
  */
@@ -82,11 +83,12 @@ export class Router {
   /**
    * Calls body at most once, in a transaction on the write side of shardKey. body must keep to that key's rows.
    * @template Result
-   * @param {string|number|bigint} shardKey @param {(client: Client) => Promise<Result>} body @returns {Promise<Result>}
+   * @param {string|number|bigint|Date} shardKey @param {(client: Client) => Promise<Result>} body @returns {Promise<Result>}
    */
   async runTransaction(shardKey, body) {
     if (shardKey === null || shardKey === undefined) throw new TypeError(`shardKey is ${shardKey}`);
-    const client = await this.#beginOnWriteSide(String(shardKey), performance.now() + this.timeoutMs);
+    const key = shardKey instanceof Date ? shardKey : String(shardKey);
+    const client = await this.#beginOnWriteSide(key, performance.now() + this.timeoutMs);
     let result;
     try {
       result = await body(client);
@@ -100,8 +102,9 @@ export class Router {
     return result;
   }
 
-  /** @param {string} keyText @param {number} deadline @returns {Promise<Client>} */
-  async #beginOnWriteSide(keyText, deadline) {
+  /** @param {Key} key @param {number} deadline @returns {Promise<Client>} */
+  async #beginOnWriteSide(key, deadline) {
+    const keyText = String(key);
     const shard = computeShard(keyText, this.shards.length);
     let isOnShard = this.isOnShard[shard];
     let sideErrorCount = 0;
@@ -110,7 +113,7 @@ export class Router {
     try {
       for (let delayMs = 1; ; delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)) {
         isOnShard ||= this.source === null;
-        if (!attempts.has(isOnShard)) attempts.set(isOnShard, this.#beginOnSide(shard, isOnShard, keyText));
+        if (!attempts.has(isOnShard)) attempts.set(isOnShard, this.#beginOnSide(shard, isOnShard, key));
         const outcome = await waitForOutcome(attempts.values());
         if (outcome === undefined) {
           if (performance.now() > deadline) throw new Error(`no write side responded within ${this.timeoutMs} ms`);
@@ -139,14 +142,14 @@ export class Router {
     }
   }
 
-  /** @param {number} shard @param {boolean} isOnShard @param {string} keyText @returns {Promise<Outcome>} */
-  async #beginOnSide(shard, isOnShard, keyText) {
+  /** @param {number} shard @param {boolean} isOnShard @param {Key} key @returns {Promise<Outcome>} */
+  async #beginOnSide(shard, isOnShard, key) {
     const side = isOnShard || this.source === null ? this.shards[shard] : this.source;
     let client;
     try {
       client = (await side.pool.connect()).on("error", ignoreError);
       await client.query("BEGIN");
-      return { isOnShard, client, normalized: await this.#checkSide(client, side, keyText) };
+      return { isOnShard, client, normalized: await this.#checkSide(client, side, key) };
     } catch (error) {
       if (client) await rollBackAndRelease(client);
       return { isOnShard, error };
@@ -154,18 +157,18 @@ export class Router {
   }
 
   /**
-   * Returns the key's own text. If that is keyText, no handoff of its shard overlaps the transaction.
-   * @param {Client} client @param {Table} side @param {string} keyText @returns {Promise<string>}
+   * Returns the key's own text. If that is String(key), no handoff of its shard overlaps the transaction.
+   * @param {Client} client @param {Table} side @param {Key} key @returns {Promise<string>}
    */
-  async #checkSide(client, side, keyText) {
+  async #checkSide(client, side, key) {
     const metadata = getMetadataSchema(side.schema ?? "public", this.tableName);
     if (side === this.source && !this.isInstalled) {
       // Before start and after abort the source has no metadata, and is the write side.
       const { rows } = await client.query("SELECT to_regnamespace($1) IS NOT NULL AS is_installed", [metadata]);
-      if (!rows[0].is_installed) return keyText;
+      if (!rows[0].is_installed) return String(key);
       this.isInstalled = true;
     }
-    const check = `CASE WHEN key = $1 THEN ${metadata}.check_key(key) END`;
-    return (await client.query(`SELECT key, ${check} FROM ${metadata}.normalize_key($1) key`, [keyText])).rows[0].key;
+    const query = `SELECT key, CASE WHEN key = $2 THEN ${metadata}.check_key(key) END FROM ${metadata}.normalize_key($1) key`;
+    return (await client.query(query, [key, String(key)])).rows[0].key;
   }
 }

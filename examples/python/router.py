@@ -14,7 +14,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, CancelledError, Future, wait
 from contextlib import AbstractContextManager, ExitStack, suppress
 from dataclasses import dataclass
-from datetime import date
+from datetime import date, datetime
 from decimal import Decimal
 from typing import Any, TypeVar
 from uuid import UUID
@@ -39,6 +39,8 @@ PROBE_DELAY_SECONDS = 0.5
 
 Result = TypeVar("Result")
 Connection = psycopg.Connection[Any]
+# psycopg sends a datetime with a time zone as a timestamptz, whose value in another type depends on the session's zone.
+Key = str | datetime
 
 # An attempt holds its connection's lock until it has ended or the body gets it. Without a pool, two attempts can have
 # one connection, and the rollback of one would undo the other's work.
@@ -75,8 +77,10 @@ def _discard_attempt(attempt: Future[_Transaction]) -> None:
             _connection_locks[attempt.result().connection].release()
 
 
-def _format_shard_key(shard_key: int | str | UUID | Decimal | date) -> str:
+def _format_shard_key(shard_key: int | str | UUID | Decimal | date) -> Key:
     """Returns the text of the value that `shard_key` has in SQL. `str` would return the name of an enum member."""
+    if isinstance(shard_key, datetime) and shard_key.tzinfo is not None:
+        return shard_key
     if isinstance(shard_key, str):
         return str.__str__(shard_key)
     return str(shard_key if isinstance(shard_key, (UUID, Decimal, date)) else int(operator.index(shard_key)))
@@ -127,7 +131,8 @@ class Router:
             return result
         raise rollback  # psycopg has suppressed it.
 
-    def _begin_on_write_side(self, key_text: str, deadline: float) -> _Transaction:
+    def _begin_on_write_side(self, key: Key, deadline: float) -> _Transaction:
+        key_text = str(key)
         shard = compute_shard(key_text, len(self._shards))
         is_on_shard = self._is_on_shard[shard]
         delay_seconds = 0.001
@@ -140,13 +145,13 @@ class Router:
                 side = self._shards[shard] if is_on_shard or self._source is None else self._source
                 is_on_shard = side is not self._source
                 if is_on_shard not in attempts:
-                    attempts[is_on_shard] = self._start_attempt(side, key_text, is_decided)
+                    attempts[is_on_shard] = self._start_attempt(side, key, is_decided)
                 if not wait(attempts.values(), PROBE_DELAY_SECONDS, FIRST_COMPLETED).done:
                     if time.monotonic() > deadline:
                         raise psycopg.OperationalError(f"no write side responded within {self._timeout_seconds} s")
                     is_on_shard = not is_on_shard
                     continue
-                is_on_shard = next(key for key, attempt in attempts.items() if attempt.done())
+                is_on_shard = next(index for index, attempt in attempts.items() if attempt.done())
                 try:
                     transaction = attempts[is_on_shard].result()
                     break
@@ -176,7 +181,7 @@ class Router:
                 attempt.add_done_callback(_discard_attempt)
         return self._begin_on_write_side(transaction.normalized_key, deadline)
 
-    def _start_attempt(self, side: Table, key_text: str, is_decided: threading.Event) -> Future[_Transaction]:
+    def _start_attempt(self, side: Table, key: Key, is_decided: threading.Event) -> Future[_Transaction]:
         """Begins a transaction on `side` and runs the side check, on a thread that does not delay the program's exit."""
         attempt: Future[_Transaction] = Future()
 
@@ -188,7 +193,7 @@ class Router:
                     if is_decided.is_set():
                         raise CancelledError
                     stack.enter_context(connection.transaction())
-                    normalized_key = self._check_side(connection, side, key_text)
+                    normalized_key = self._check_side(connection, side, key)
                     lock_stack.pop_all()
                     attempt.set_result(_Transaction(stack.pop_all(), connection, normalized_key))
             except BaseException as error:
@@ -197,20 +202,20 @@ class Router:
         threading.Thread(target=contextvars.copy_context().run, args=[begin_transaction], daemon=True).start()
         return attempt
 
-    def _check_side(self, connection: Connection, side: Table, key_text: str) -> str:
-        """Returns the key's own text. If that is `key_text`, no handoff of its shard overlaps the transaction."""
+    def _check_side(self, connection: Connection, side: Table, key: Key) -> str:
+        """Returns the key's own text. If that is `str(key)`, no handoff of its shard overlaps the transaction."""
         metadata = get_metadata_schema(side.schema, self._table_name)
         cursor = connection.cursor(row_factory=psycopg.rows.tuple_row)
         if side is self._source and not self._is_installed:
             # Before start and after abort the source has no metadata, and is the write side.
             [(is_installed,)] = cursor.execute("SELECT to_regnamespace(%s) IS NOT NULL", [metadata], prepare=False)
             if not is_installed:
-                return key_text
+                return str(key)
             self._is_installed = True
         query = (
-            f"SELECT key, CASE WHEN key = %(key)s THEN {metadata}.check_key(key) END"
-            f" FROM {metadata}.normalize_key(%(key)s) key"
+            f"SELECT key, CASE WHEN key = %(text)s THEN {metadata}.check_key(key) END"
+            f" FROM {metadata}.normalize_key(%(key)s::text) key"
         )
-        [(normalized, _)] = cursor.execute(query, {"key": key_text}, prepare=False)
+        [(normalized, _)] = cursor.execute(query, {"key": key, "text": str(key)}, prepare=False)
         # Under the client encoding SQL_ASCII, psycopg returns text as bytes.
         return normalized.decode() if isinstance(normalized, bytes) else str(normalized)

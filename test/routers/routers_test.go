@@ -82,13 +82,18 @@ func startPoolers(t *testing.T, cluster *config.Config) (urls []string) {
 }
 
 func startCluster(t *testing.T, shardCount int) (cluster *localcluster.Cluster, executable string) {
+	return startClusterWithOptions(t, config.GenerateOptions{Shards: shardCount})
+}
+
+func startClusterWithOptions(t *testing.T, generated config.GenerateOptions) (cluster *localcluster.Cluster, executable string) {
 	const requirements = "command -v initdb && command -v pgbouncer && /usr/bin/python3 -c 'import psycopg_pool' && " +
 		"cd ../../examples/node && npm ls pg"
 	if output, err := exec.Command("sh", "-c", requirements).CombinedOutput(); err != nil {
 		t.Skipf("needs PostgreSQL, PgBouncer, psycopg_pool, and `npm ci` in examples/node: %s", output)
 	}
 	options := localcluster.Options{Executable: filepath.Join(t.TempDir(), "tablesplit"), StartsPostgreSQL: true, IsTemporary: true}
-	options.Directory, options.Shards, options.HasShardDatabases = t.TempDir(), shardCount, true
+	options.GenerateOptions = generated
+	options.Directory, options.HasShardDatabases = t.TempDir(), true
 	must(exec.Command("chmod", "711", filepath.Dir(options.Directory)).Output())
 	must(exec.Command("go", "build", "-o", options.Executable, "../../cmd/tablesplit").Output())
 	cluster = must(localcluster.Up(t.Context(), options))

@@ -126,6 +126,9 @@ func (m *Mapping) HasSQLShardKey() bool {
 	return !key.isText && key.cellType != schema.Bytes
 }
 
+// HasParsedShardKey reports whether the shard key's cell is a text that only the server can make canonical.
+func (m *Mapping) HasParsedShardKey() bool { return m.getShardKey().isText }
+
 // GetShardKeyType returns the SQL type in which a query receives the shard key.
 func (m *Mapping) GetShardKeyType() string { return m.getShardKey().GetShardKeyType(m.Schema) }
 
