@@ -47,7 +47,7 @@ type ExportResult struct {
 // snapshot. If a replica fails, it resumes on another after the last row, and the
 // Positions then span both snapshots. It returns ErrUnavailable if the store may have lost
 // writes between the two, and a visited row has changed. An error from visit is returned unchanged.
-// It returns ErrNotReady if a store lacks a column of the Schema because of a migration.
+// It returns ErrNotReady if a store lacks a column of the Schema because of a migration, or a row has a value in a later one.
 func (c *Client) Export(ctx context.Context, options ExportOptions, visit func(page []EncodedRow) error) (ExportResult, error) {
 	var result ExportResult
 	shardsByGroup := map[uint32][]int{}
@@ -181,6 +181,11 @@ func (e *groupExport) receivePage(body []byte) error {
 	}
 	rows := e.rows[:0]
 	for _, row := range e.page.Rows {
+		if e.client.schema.HasUnknownColumn(row.Value) {
+			e.visitErr = fmt.Errorf("%w: row %s has a value in a column that a migration has added since Connect",
+				ErrNotReady, e.client.schema.FormatKey(row.Key))
+			return e.visitErr
+		}
 		version := e.client.convertVersion(e.from, change.ETag{Version: row.Version})
 		rows = append(rows, EncodedRow{Shard: row.Shard, Key: row.Key, Value: row.Value, Version: version})
 	}

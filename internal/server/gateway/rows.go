@@ -44,6 +44,15 @@ func (g *Gateway) parseKey(e *exchange) (err error) {
 	return nil
 }
 
+// refreshSchema gives e every migration that was complete before the call, if the gateway follows migrations.
+func (g *Gateway) refreshSchema(e *exchange) (err error) {
+	if g.options.RefreshSchema != nil {
+		err = g.options.RefreshSchema(e.request.Context())
+	}
+	e.useLatestSchema()
+	return err
+}
+
 // parseRow reads the body and the key into the builder, and returns the identity of a write with an idempotency key.
 func (g *Gateway) parseRow(e *exchange, form schema.WriteForm) (identity []byte, err error) {
 	body, err := e.readBody(g.getMaxRowBodyBytes())
@@ -54,10 +63,9 @@ func (g *Gateway) parseRow(e *exchange, form schema.WriteForm) (identity []byte,
 	err = e.builder.SetJSONObject(body)
 	if errors.Is(err, schema.ErrNoColumn) && g.options.RefreshSchema != nil {
 		// This gateway may have missed a migration, and another one may already have saved the write.
-		if refreshErr := g.options.RefreshSchema(e.request.Context()); refreshErr != nil {
+		if refreshErr := g.refreshSchema(e); refreshErr != nil {
 			return nil, newUnavailableError(fmt.Errorf("%w, unless a migration has added it: %w", err, refreshErr))
 		}
-		e.useLatestSchema()
 		e.builder.Reset()
 		err = e.builder.SetJSONObject(body)
 	}
@@ -82,6 +90,14 @@ func (g *Gateway) serveGetRow(e *exchange) (err error) {
 		}
 	}
 	row, err := e.client.GetEncoded(e.request.Context(), e.key, client.From(from))
+	for err == nil && e.client.Schema().HasUnknownColumn(row.Value) {
+		// Without that column under the row's ETag, a conditional PUT of the response would erase its value.
+		revision := e.client.Schema().GetRevision()
+		if err := g.refreshSchema(e); err != nil || e.client.Schema().GetRevision() == revision {
+			return newUnavailableError(errors.Join(schema.ErrUnknownColumn, err))
+		}
+		row, err = e.client.GetEncoded(e.request.Context(), e.key, client.From(from))
+	}
 	if err != nil {
 		return err
 	}

@@ -88,6 +88,21 @@ func (s *Schema) decodeEntries(cells [][]byte, encoded []byte) error {
 	return nil
 }
 
+// HasUnknownColumn reports whether value has a column that a later revision than s has added.
+func (s *Schema) HasUnknownColumn(value []byte) bool {
+	if len(s.layout) > 0 && len(value) > 0 {
+		value, _ = s.cutLayout(value) // DecodeCells reports a malformed value.
+	}
+	for range s.fieldColumns {
+		_, value, _ = cutField(value)
+	}
+	reader := s.readEntries(value, false)
+	for reader.hasEntry() && reader.index < len(s.widths) {
+		reader.advance()
+	}
+	return reader.hasEntry()
+}
+
 // validateEntries checks entries against the latest schema, because the writer may have a later one than s.
 func (s *Schema) validateEntries(encoded []byte, isPatch bool) error {
 	reader := s.readEntries(encoded, isPatch)

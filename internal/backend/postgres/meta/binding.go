@@ -245,7 +245,12 @@ func (b *binder) loadBinding(ctx context.Context, connection *pgx.Conn) (*Bindin
 	if err != nil {
 		return nil, err
 	}
-	if bound.Mapping, err = pgtable.NewPartialMapping(table, s.Options.Schema.GetLatest(), bound.DroppedNames); err != nil {
+	latest := s.Options.Schema.GetLatest()
+	if b == s.RowBinder {
+		// The row API continues after another tool has dropped a column. The streams wait for `migrate`.
+		bound.DroppedNames = append(bound.DroppedNames, table.ListDroppedColumns(latest)...)
+	}
+	if bound.Mapping, err = pgtable.NewPartialMapping(table, latest, bound.DroppedNames); err != nil {
 		return nil, s.NewMismatchError(err)
 	}
 	// The row API reads in sessions that also run the application's triggers, which must keep their settings.

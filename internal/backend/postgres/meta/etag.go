@@ -41,9 +41,10 @@ const (
 const tupleIDColumn = `hashtextextended(
 	format('%s %s %s', stored.xmin, stored.tableoid, (SELECT {meta}.get_incarnation())), 0)`
 
-// lastWriteColumns are scanned into LastWrite.ListFields. They need the row named stored, and its entry v.
+// lastWriteColumns are scanned into LastWrite.ListFields. They need the row named stored, with the result of
+// pgtable.Mapping.BuildUnmappedValueCondition as has_unmapped_value, and its entry v.
 const lastWriteColumns = `v.key IS NOT NULL, ` + IsCurrentEntry + ` IS TRUE,
-	coalesce(v.epoch, 0), coalesce(v.position, 0), v.is_exact IS TRUE, ` + tupleIDColumn
+	coalesce(v.epoch, 0), coalesce(v.position, 0), v.is_exact IS TRUE, stored.has_unmapped_value IS TRUE, ` + tupleIDColumn
 
 // LastWrite is what a table knows about the last write of a row.
 type LastWrite struct {
@@ -51,6 +52,8 @@ type LastWrite struct {
 	// IsEntryCurrent means that the entry and the row have one xmin.
 	IsEntryCurrent bool
 	entry          VersionEntry
+	// HasUnmappedValue means that a column which the schema lacks so far has been written. No hash covers that value.
+	HasUnmappedValue bool
 	// TupleID changes with every write of the row in this table, and not with a column that is added or dropped.
 	TupleID int64
 	// WriterID is the row's xmin. Only QueueLiveRowRead sets it.
@@ -61,7 +64,7 @@ type LastWrite struct {
 
 // ListFields returns the scan targets for lastWriteColumns.
 func (w *LastWrite) ListFields() []any {
-	return []any{&w.HasEntry, &w.IsEntryCurrent, &w.entry.Epoch, &w.entry.Position, &w.entry.IsExact, &w.TupleID}
+	return []any{&w.HasEntry, &w.IsEntryCurrent, &w.entry.Epoch, &w.entry.Position, &w.entry.IsExact, &w.HasUnmappedValue, &w.TupleID}
 }
 
 // GetCurrentEntry returns the entry, or zero if it does not describe the row.
@@ -94,7 +97,7 @@ func ComputeContentValidator(key, value []byte) uint64 { return change.HashRow(k
 // Matches reports whether condition names the present state of a live row on its write side, which is in epoch.
 func (w LastWrite) Matches(condition change.ETag, key, value []byte, epoch uint32) bool {
 	switch {
-	case condition.Version == w.ComputeETag(key, value, epoch, true).Version:
+	case condition.Version == w.ComputeETag(key, value, epoch, true).Version && !w.HasUnmappedValue:
 		return true
 	case condition.Version.IsContentHash():
 		return condition.Validator == uint64(w.TupleID)
@@ -102,7 +105,7 @@ func (w LastWrite) Matches(condition change.ETag, key, value []byte, epoch uint3
 		// The table may have shown this version as a sink.
 		return condition.Version == w.GetCurrentEntry().Version
 	default:
-		return condition.Validator == ComputeContentValidator(key, value)
+		return condition.Validator == ComputeContentValidator(key, value) && !w.HasUnmappedValue
 	}
 }
 

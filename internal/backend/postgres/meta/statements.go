@@ -65,7 +65,7 @@ func (b *binder) BuildStatements(mapping *pgtable.Mapping) Statements {
 		"{columns}", pgtable.QuoteColumns("", mapping.WrittenColumnNames), "{given}", pgtable.QuoteColumns("given.", mapping.WrittenColumnNames),
 		"{record}", mapping.BuildRecordExpression("stored"), "{update}", update,
 		"{shard_key}", pgtable.Quote(mapping.Schema.Definition().ShardKey), "{lookup}", mapping.BuildLookupCondition(3),
-		"{rows}", mapping.BuildRowSource(),
+		"{rows}", mapping.BuildRowSource(), "{has_unmapped_value}", mapping.BuildUnmappedValueCondition("stored"),
 		"{seek}", mapping.BuildSeekClauses("stored", "given"), "{is_found}", mapping.BuildTupleCondition("stored", "given", "found"),
 		"{computed_columns}", mapping.Table.BuildComputedColumns(), "{key}", mapping.BuildKeyExpression("stored"),
 	}
@@ -102,7 +102,8 @@ func (b *binder) BuildStatements(mapping *pgtable.Mapping) Statements {
 				AND tgtype & 3 = 3 AND tgname !~ '^[!~]?tablesplit_'))
 			AND EXISTS (SELECT FROM {keys} WHERE NOT EXISTS (SELECT FROM {table} stored WHERE {match} OFFSET 0))`),
 		SelectLiveRows: expand(`SELECT stored.key, stored.xmin, ` + lastWriteColumns + ` FROM (SELECT found.* FROM {keys},
-			LATERAL (SELECT {key} AS key, stored.xmin, stored.tableoid FROM {table} stored WHERE {match} OFFSET 0) found) stored
+			LATERAL (SELECT {key} AS key, stored.xmin, stored.tableoid, {has_unmapped_value} AS has_unmapped_value
+				FROM {table} stored WHERE {match} OFFSET 0) found) stored
 			LEFT JOIN {meta}.row_version v ON v.key = stored.key`),
 		LockRows:     expand(lockRows + `) found`),
 		LockFreeRows: expand(lockRows + ` SKIP LOCKED) found`),
@@ -113,7 +114,8 @@ func (b *binder) BuildStatements(mapping *pgtable.Mapping) Statements {
 			stored.record, ` + lastWriteColumns + `,
 			coalesce(batch.epoch, 0), coalesce(batch.position, 0)
 			FROM ` + buildStateLookup("$1", "") + ` LEFT JOIN {meta}.row_version v ON v.key = $2
-			LEFT JOIN (SELECT {record} AS record, stored.xmin, stored.tableoid FROM {table} stored WHERE {lookup} OFFSET 0) stored
+			LEFT JOIN (SELECT {record} AS record, stored.xmin, stored.tableoid, {has_unmapped_value} AS has_unmapped_value
+				FROM {table} stored WHERE {lookup} OFFSET 0) stored
 			ON true` + buildBatchVersionJoin("$1", "stored.xmin", lacksEntry)),
 
 		selectBatchVersions: expand(buildBatchVersionQuery(len(mapping.Schema.KeyColumns()))),

@@ -59,7 +59,7 @@ type Store struct {
 	Pools    *conn.ConnectionPools
 	Barriers *conn.BarrierQueue
 	Binder   binder
-	// RowBinder serves the row API, whose many nodes need only the main table. It is Binder unless the group has members.
+	// RowBinder serves the row API, whose many nodes need only the main table.
 	RowBinder    *binder
 	Catalog      catalogReader
 	States       stateTable
@@ -104,9 +104,7 @@ func Open(name string, options Options) (*Store, error) {
 	s := &Store{Options: options, Name: name, Shards: change.ListShards(options.ShardCount, 0, 1), Group: group}
 	s.memberSchemas = make([]atomic.Pointer[schema.Schema], len(group.Tables))
 	s.Binder.store, s.Catalog.store, s.States.store, s.Confirmation.store, s.Peers.store = s, s, s, s, s
-	if s.RowBinder = &s.Binder; group.HasMembers() {
-		s.RowBinder = &binder{store: s, omitsMembers: true}
-	}
+	s.RowBinder = &binder{store: s, omitsMembers: true}
 	s.FirstInDatabase, s.PollPermits = s, semaphore.NewWeighted(maxConcurrentPollCount)
 	s.Blueprints.permit = semaphore.NewWeighted(1)
 	s.Metadata = pgroute.GetMetadataSchema(options.SchemaName, options.Schema.Definition().Table)

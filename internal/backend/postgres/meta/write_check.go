@@ -3,7 +3,6 @@ package meta
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -95,11 +94,8 @@ func (b *binder) scanWriteCheck(row pgx.Row, bound *Binding) (found WriteHazards
 // checkColumns fails if the table had a column, when it was bound, that no migration has added to the schema yet.
 // Replicated rows would get that column's present default, which need not be their value on the write side.
 func (b *Binding) checkColumns() error {
-	for i := range b.Table.Columns {
-		if column := &b.Table.Columns[i]; column.Generated == "" && !slices.Contains(b.WrittenColumnNames, column.Name) {
-			return failure.New(failure.Halted, "the table of %s has the new column %q. To resume, run tablesplit migrate",
-				b.store.Name, column.Name)
-		}
+	if names := b.ListUnmappedColumns(); len(names) > 0 {
+		return failure.New(failure.Halted, "the table of %s has the new column %q. To resume, run tablesplit migrate", b.store.Name, names[0])
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package rowapi
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"errors"
@@ -243,9 +244,12 @@ func (r *RowService) readRow(
 	}
 	switch {
 	case record == nil && !lastWrite.HasEntry:
-		return result, shard.CheckAbsence(read.Key)
+		return result, cmp.Or(r.checkShardKeyText(ctx, connection, bound, read.Key), shard.CheckAbsence(read.Key))
 	case record == nil:
 		return result, nil
+	case lastWrite.HasUnmappedValue:
+		return result, failure.NewRowUnavailable("the row has a value in one of the new columns %q, which a read has only after tablesplit migrate",
+			bound.ListUnmappedColumns())
 	}
 	_, _, result.Value, err = bound.NewCodec().AppendRecord(make([]byte, 0, len(record)), record)
 	result.AbsentColumns = bound.SelectDropped(read.ExpectedColumns)

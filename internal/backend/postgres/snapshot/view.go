@@ -270,8 +270,11 @@ func (v *view) listSnapshots(shards []int, ownerOnly bool) (err error) {
 	return err
 }
 
-// checkShownColumns also refuses a column that the table has lost in a migration which the schema lacks so far.
+// checkShownColumns also refuses a column that the table has lost or gained in a migration which the schema lacks so far.
 func (v *view) checkShownColumns(columns []int) error {
+	if names := v.ListUnmappedColumns(); len(names) > 0 {
+		return fmt.Errorf("the table has the new column %q, which an export has only after tablesplit migrate", names[0])
+	}
 	for index, column := range v.Schema.Columns() {
 		if slices.Contains(columns, index) && v.Table.FindColumn(column.Name) == nil {
 			return fmt.Errorf("a migration has dropped column %q", column.Name)
