@@ -184,7 +184,7 @@ BEGIN
   PERFORM {meta}.install_key_checks(target, false, 'current_setting(''session_replication_role'') <> ''replica''
     OR current_setting(''tablesplit.corrects_shard_keys'', true) = ''on''');
   -- A loader or a subscription can write a row whose foreign key holds only until the next cutover.
-  PERFORM {meta}.install_key_checks(target, true, 'current_setting(''tablesplit.writer'', true) IS DISTINCT FROM ''on''
+  PERFORM {meta}.install_key_checks(target, true, '{meta}.is_own_session() IS NOT TRUE
     AND coalesce(current_setting(''tablesplit.corrects_shard_keys'', true), '''') = ''''');
   IF target IN (SELECT root FROM {meta}.list_key_generators()) AND '!tablesplit_draw_key' <> ALL(trigger_names) THEN
     PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE', target);

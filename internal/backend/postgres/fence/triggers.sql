@@ -59,7 +59,7 @@ CREATE OR REPLACE FUNCTION {meta}.build_fence_triggers(is_reference boolean, is_
 LANGUAGE sql IMMUTABLE AS $body$
   SELECT string_agg(concat('CREATE OR REPLACE TRIGGER ', quote_ident(name), ' ', definition,
     CASE WHEN name <> '~tablesplit_new_row' THEN '; ALTER TABLE %1$s ENABLE ALWAYS TRIGGER ' || quote_ident(name) END), '; ')
-  FROM concat('FOR EACH ROW WHEN (current_setting(''tablesplit.writer'', true) IS DISTINCT FROM ''on'' ',
+  FROM concat('FOR EACH ROW WHEN ({meta}.is_own_session() IS NOT TRUE ',
     'OR pg_trigger_depth() > 0) EXECUTE FUNCTION {meta}.check_row%2$s()') application_row_check, LATERAL (VALUES
     (true, 'tablesplit_statement', 'BEFORE INSERT OR UPDATE OR DELETE ON %1$s EXECUTE FUNCTION {meta}.check_statement()'),
     (true, 'tablesplit_truncate', 'BEFORE TRUNCATE ON %1$s EXECUTE FUNCTION {meta}.check_truncate()'),
@@ -105,6 +105,30 @@ BEGIN
 END
 $body$;
 
+-- Replaces the row triggers of earlier script revisions, which any role could skip by the setting tablesplit.writer.
+CREATE OR REPLACE FUNCTION {meta}.upgrade_row_triggers() RETURNS void LANGUAGE plpgsql AS $body$
+DECLARE
+  member record;
+BEGIN
+  FOR member IN SELECT DISTINCT root, trigger_suffix, shard_key, relkind, tgname = 'tablesplit_insert' AS is_fence
+    FROM {meta}.list_tables() JOIN pg_class c ON c.oid = root JOIN pg_trigger t ON tgrelid = root
+    WHERE tgname IN ('tablesplit_insert', 'tablesplit_same_shard_key_replica') AND NOT EXISTS (SELECT FROM pg_depend
+      WHERE (classid, objid, refclassid, refobjid)
+        = ('pg_trigger'::regclass, t.oid, 'pg_proc'::regclass, '{meta}.is_own_session'::regproc))
+  LOOP
+    IF NOT member.is_fence THEN
+      -- refresh_rules() creates it again.
+      PERFORM {meta}.lock_table('ACCESS EXCLUSIVE', member.root);
+      EXECUTE format('DROP TRIGGER tablesplit_same_shard_key_replica ON %s', member.root);
+    ELSIF {meta}.is_table_fenced(member.root, false) THEN
+      PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE', member.root);
+      EXECUTE format({meta}.build_fence_triggers(false, member.relkind = 'p'), member.root, member.trigger_suffix,
+        member.shard_key);
+    END IF;
+  END LOOP;
+END
+$body$;
+
 -- Replaces the triggers of script revision 1, whose statement trigger fires after the statement. Until then they call
 -- the functions above, so they enforce the same rules at a higher cost. A fence that was disabled stays so, because
 -- resume_stream() takes that as the sign that the table needs a repair.
@@ -115,6 +139,7 @@ DECLARE
   target record;
 BEGIN
   IF to_regproc('{meta}.begin_statement') IS NULL THEN
+    PERFORM {meta}.upgrade_row_triggers();
     RETURN;
   END IF;
   PERFORM {meta}.lock_table('ACCESS EXCLUSIVE') WHERE EXISTS (SELECT FROM pg_trigger
@@ -137,5 +162,5 @@ END
 $body$;
 
 REVOKE ALL ON FUNCTION {meta}.check_statement, {meta}.check_truncate, {meta}.install_table_fence,
-  {meta}.install_fence, {meta}.upgrade_fence FROM PUBLIC;
+  {meta}.install_fence, {meta}.upgrade_fence, {meta}.upgrade_row_triggers FROM PUBLIC;
 GRANT EXECUTE ON FUNCTION {meta}.reject_shard_key_change TO PUBLIC;
