@@ -25,7 +25,7 @@ func (s *session) admitStatement(messageType byte, statement *sqltext.Statement,
 	if isCurrent, err := s.requireCurrentSource(messageType, statement); !isCurrent {
 		return false, err
 	}
-	if err := s.recordEffects(statement, arguments); err != nil {
+	if err := s.refreshCatalog(statement); err != nil {
 		return false, err
 	}
 	if s.isCancelPending {
@@ -37,9 +37,7 @@ func (s *session) admitStatement(messageType byte, statement *sqltext.Statement,
 	if statement.MayHideCommands || statement.Flags&sqltext.MayChangeSession != 0 {
 		s.server.mayHaveRunPrepare = true
 	}
-	s.server.mayHaveSessionState = s.server.mayHaveSessionState || s.server.mayHaveRunPrepare ||
-		s.state.needsProbe || s.state.isPinnedForLife || !s.routing.isActive ||
-		s.runsOpaqueCode(statement)
+	s.recordEffects(statement, arguments)
 	if err := s.prepareAliases(messageType, statement); err != nil {
 		return false, err
 	}
@@ -108,25 +106,6 @@ func (s *session) refreshCatalog(statement *sqltext.Statement) error {
 		return nil
 	}
 	return s.querySource(func() error { return catalog.Refresh(statement) })
-}
-
-// recordEffects notes what a statement may do to the session.
-func (s *session) recordEffects(statement *sqltext.Statement, arguments []byte) error {
-	if err := s.refreshCatalog(statement); err != nil {
-		return err
-	}
-	catalog := s.proxy.source.Catalog
-	effects := catalog.GetEffects(statement)
-	s.addEffects(effects)
-	for _, index := range statement.SettingParameters {
-		s.addEffects(sqltext.GetSettingEffects(string(pgwire.FindBindParameter(arguments, index))))
-	}
-	for _, name := range statement.ExecutedNames {
-		if executed := s.statements.named[name]; executed != nil {
-			s.addEffects(catalog.GetEffects(executed.text))
-		}
-	}
-	return nil
 }
 
 // translateError changes the code of an error that one server would not have raised, in place.

@@ -37,7 +37,7 @@ func (s *session) acquireServerOn(d *database) (*serverConnection, error) {
 			continue
 		}
 		s.server = server
-		if server.lastOwner != s || s.lastSlotIDs[d.index] != acquired.ID || server.stateVersion != s.state.version {
+		if server.lastOwner != s || s.lastSlotIDs[d.index] != acquired.ID || server.settings != s.state.settings {
 			s.sendReset()
 		}
 		server.lastOwner, s.lastSlotIDs[d.index] = s, acquired.ID
@@ -79,9 +79,11 @@ func (s *session) acquireSlot(d *database) (acquired *slot, err error) {
 	return nil, errCanceled
 }
 
-// needsNewBackend reports whether another session has left state on a slot's connection that no reset removes.
+// needsNewBackend reports whether another session has left state on a slot's connection that no reset removes,
+// or has removed the state that adoptLoginState needs.
 func (s *session) needsNewBackend(acquired *slot) bool {
-	return acquired.Connection.hasTemporaryBuffers && acquired.Connection.lastOwner != s
+	server := acquired.Connection
+	return server.hasTemporaryBuffers && server.lastOwner != s || s.state.awaitsLoginState && server.lastOwner != nil
 }
 
 func (s *session) isAbandoningWait() bool {
@@ -101,13 +103,13 @@ func (s *session) releaseIfIdle() {
 	s.isSourceStale = false
 	clear(s.statements.portals)
 	s.statements.namedChange, s.statements.unnamedChange = pendingChange{}, pendingChange{}
-	if server == nil || !s.needsProbe() {
+	if !s.needsProbe() {
 		s.deliverNotifications()
 	}
 	switch {
 	case s.proxy.isDraining.Load():
 		s.fail(errDraining)
-	case server != nil && s.needsProbe():
+	case s.needsProbe():
 		s.sendProbe()
 	case server == nil || !s.keepsServer():
 		s.releaseServer()
@@ -118,18 +120,13 @@ func (s *session) releaseIfIdle() {
 	}
 }
 
-// needsProbe is false for a session that never leaves its connection.
-func (s *session) needsProbe() bool {
-	return s.state.needsProbe && (!s.state.isPinnedForLife || s.routing.isActive)
-}
-
 // keepsServer reports whether the session's idle connection has state that cannot be replayed.
 func (s *session) keepsServer() bool {
 	server := s.server
-	if server.isPinned || server.mayGetCancel {
+	if server.isPinned || server.isPinnedForLife || server.needsProbe || server.mayGetCancel {
 		return true
 	}
-	return server.database.isSource() && (s.state.isPinnedForLife || s.keepsSequenceState())
+	return server.database.isSource() && s.keepsSequenceState()
 }
 
 func (s *session) releaseServer() {

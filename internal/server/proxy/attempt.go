@@ -259,9 +259,7 @@ func (s *session) runQuery(chosen destination, sql string, arguments ...string) 
 	if sql != "" {
 		s.server.sendQuery(forRouting, sql, arguments...)
 		s.server.part.hasRun = true
-		// A lookup runs the table's policies.
-		s.server.mayHaveSessionState = s.server.mayHaveSessionState ||
-			s.runsOpaqueCode(s.proxy.statements.Classify([]byte(sql)))
+		s.server.hasSessionPlans = s.server.hasSessionPlans || s.cachesSessionValue(sql)
 		s.server.collectRows()
 	}
 	err := s.finishAttempt()

@@ -36,7 +36,8 @@ type identity struct {
 	// parameters is what the server reports to a new connection.
 	parameters []pgwire.Parameter
 	// These are as in upstream.Connection.
-	hasCheckedPassword, isTrusted bool
+	hasCheckedPassword, isTrusted, hasLoginTrigger bool
+	defaults                                       loginDefaults
 	// routingSettings has the values of a new connection.
 	routingSettings routingSettings
 }
@@ -181,26 +182,13 @@ func (a *authenticator) logInToServer(login upstream.Login, role source.Role) (*
 	return shared.(*identity), err
 }
 
-// encodeDefaults returns those of a role's settings that the client's startup parameters do not replace.
-func encodeDefaults(settings []string, parameters string) (encoded string) {
-	given := strings.FieldsFunc(strings.ToLower(parameters), func(r rune) bool { return r == 0 || r == ' ' || r == '=' })
-	for _, setting := range settings {
-		name, value, _ := strings.Cut(setting, "=")
-		lowered := strings.ToLower(name)
-		if !slices.Contains(given, lowered) && !slices.Contains(given, "-c"+lowered) && !slices.Contains(given, "--"+lowered) {
-			encoded += pgwire.EncodeParameters(pgwire.Parameter{Name: name, Value: value})
-		}
-	}
-	return encoded
-}
-
 // openFirstConnection needs no slot of the pool, so a client can log in while all are taken.
 func (a *authenticator) openFirstConnection(login upstream.Login, key string) (*identity, error) {
 	a.loginPermits <- struct{}{}
 	defer func() { <-a.loginPermits }()
 	database := a.proxy.database
 	login.ShownSettings = listShownSettings(login)
-	connection, err := database.connect(login)
+	connection, err := database.connect(login, "")
 	login.ShownSettings = nil
 	if err != nil {
 		return nil, err
@@ -208,13 +196,14 @@ func (a *authenticator) openFirstConnection(login upstream.Login, key string) (*
 	opened := &identity{
 		login: login, key: unique.Make(key), parameters: slices.Clone(connection.Parameters),
 		hasCheckedPassword: connection.HasCheckedPassword, isTrusted: connection.IsTrusted,
-		routingSettings: routingSettings{}.override(connection.Settings),
+		hasLoginTrigger: connection.HasLoginTrigger, defaults: encodeLoginDefaults(connection.Defaults),
+	}
+	for _, shown := range connection.Settings {
+		opened.routingSettings = opened.routingSettings.override([]setting{{name: shown.Name, value: shown.Value}})
 	}
 	spare := database.pool.AcquireSpare(opened.key)
 	if spare == nil {
-		// The login is valid even if these fail.
-		_, _ = connection.Write(pgwire.AppendHeader(nil, pgwire.Terminate, 0))
-		_ = connection.Close()
+		connection.Terminate()
 		return opened, nil
 	}
 	if err := database.adopt(spare, connection); err != nil {

@@ -83,7 +83,7 @@ func (s *session) handleReply(server *serverConnection, frame pgwire.Frame) (isF
 		server.hasNewParameters = true
 		return false, nil
 	case frame.Type == pgwire.NotificationResponse:
-		return head == nil || head.origin != forReset, nil
+		return head == nil || head.origin != forReset || server.isPinned || server.isPinnedForLife, nil
 	case head == nil:
 		return true, nil
 	case head.origin == forReset:
@@ -94,7 +94,7 @@ func (s *session) handleReply(server *serverConnection, frame pgwire.Frame) (isF
 	switch frame.Type {
 	case pgwire.DataRow:
 		if head.origin == forProbe {
-			s.state.recordProbeRow(frame)
+			server.recordProbeRow(frame)
 		}
 		if head.collectsRows {
 			s.routing.attempt.recordRow(frame)
@@ -204,11 +204,7 @@ func (s *session) handleError(server *serverConnection, head *request, frame pgw
 	case from == forBufferCheck:
 		server.hasTemporaryBuffers = true
 	case from == forProbe:
-		s.state.probe.hasFailed = true
-		const insufficientPrivilege = "42501"
-		if string(pgwire.FindErrorField(body, 'C')) == insufficientPrivilege {
-			s.state.pinForLife()
-		}
+		server.recordProbeError(body)
 	case from == forQuery || s.routing.attempt.catchError(from, frame):
 	default:
 		return s.reportError(server, refusal, frame), nil
@@ -289,10 +285,13 @@ func (s *session) applyDeallocation(server *serverConnection, head *request, bod
 		s.statements.remove(s.statements.named[name])
 		delete(server.aliases, name)
 		if isReservedName(name) {
-			s.state.pinForLife()
+			server.isPinnedForLife = true
 		}
 	case "DEALLOCATE ALL\x00", "DISCARD ALL\x00":
 		s.statements.named, s.statements.namedBytes = nil, 0
 		server.forgetStatements()
+		if string(body) == "DISCARD ALL\x00" {
+			s.recordDiscard()
+		}
 	}
 }

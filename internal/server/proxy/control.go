@@ -45,7 +45,9 @@ func (s *session) runControl(found *subject) error {
 	if err := s.awaitReplies(); err != nil || transaction.isFailed || hadFailed && plan.Control != route.RollbackTo {
 		return err
 	}
-	s.recordControl(entry)
+	if plan.Kind == route.Transaction || found.isRepeatable() {
+		s.recordControl(entry)
+	}
 	if plan.Name == "transaction_isolation" {
 		level, _ := found.statement.GetSettingValue()
 		transaction.isolation = route.ParseIsolation(level)
@@ -72,6 +74,10 @@ func (s *session) recordControl(entry logEntry) {
 	}
 	transaction.record(entry, appliedCount)
 	s.server.part.logCount = len(transaction.log)
+	if transaction.hasLostLog {
+		// No other connection can take its place.
+		s.server.part.hasState, s.server.hasHiddenChange = true, s.server.needsProbe
+	}
 	transaction.hasStaleSettings = transaction.hasStaleSettings || changesRoutingSettings(entry)
 }
 

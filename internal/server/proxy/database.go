@@ -54,6 +54,8 @@ type database struct {
 	// lastSequenceRead is when a session was last pinned for currval or lastval.
 	lastSequenceRead atomic.Pointer[time.Time]
 
+	overrides overrideCache
+
 	mutex       sync.Mutex
 	connections map[*serverConnection]bool
 }
@@ -76,12 +78,12 @@ func computeDefaultPoolSize(connectionLimit, proxyCount int) int {
 	return min(max(connectionLimit/2/proxyCount, 1), maxDefaultPoolSize)
 }
 
-// connect logs in to the database.
-func (d *database) connect(login upstream.Login) (*upstream.Connection, error) {
+// connect logs in to the database. overrides has further startup parameters, encoded.
+func (d *database) connect(login upstream.Login, overrides string) (*upstream.Connection, error) {
 	if !d.isSource() {
 		login.Parameters += login.SourceDefaults
 	}
-	login.Parameters += pgwire.EncodeParameters(pgwire.Parameter{Name: "database", Value: d.name})
+	login.Parameters += overrides + pgwire.EncodeParameters(pgwire.Parameter{Name: "database", Value: d.name})
 	return d.server.Connect(context.Background(), login)
 }
 
@@ -89,7 +91,7 @@ func (d *database) connect(login upstream.Login) (*upstream.Connection, error) {
 func (d *database) fillSlot(acquired *slot, owner *identity, isAbandoned func() bool) error {
 	var connection *upstream.Connection
 	err := d.retryWhileUnavailable(isAbandoned, func() (isTransient bool, err error) {
-		connection, err = d.connect(owner.login)
+		connection, err = d.connectAs(owner)
 		return pgwire.GetCode(err) == pgwire.CannotConnectNow, err
 	})
 	if pgwire.GetCode(err) == pgwire.TooManyConnections {
@@ -124,7 +126,7 @@ func (d *database) adopt(acquired *slot, connection *upstream.Connection) error 
 		d.pool.Remove(acquired)
 		return errors.Join(err, connection.Close())
 	}
-	acquired.Connection = server
+	acquired.Connection, connection.Defaults = server, nil
 	d.metrics.openedConnectionCount.Add(1)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

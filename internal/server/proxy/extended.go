@@ -78,7 +78,7 @@ func (s *session) handleParse(frame pgwire.Frame) error {
 	}
 	s.statements.add(created)
 	s.state.unshareIfSettingsChanged(created)
-	prepared := server.prepare(created, fromClient, s.state.getSettingsHash(statement))
+	prepared := server.prepare(created, fromClient, s.getSettingsHash(statement))
 	prepared.catalog = s.proxy.source.Catalog.GetRouting()
 	return nil
 }
@@ -186,10 +186,10 @@ func (s *session) closeStatement(frame pgwire.Frame, name []byte) error {
 	case len(name) == 0:
 		return s.forward(frame, s.statements.replaceUnnamed(nil, nil))
 	case s.server.isPinned:
-		s.state.needsProbe = true
+		s.requestProbe(s.server)
 	}
 	if isReservedName(string(name)) {
-		s.state.pinForLife()
+		s.server.isPinnedForLife = true
 	}
 	return s.forward(frame, request{statement: closed})
 }

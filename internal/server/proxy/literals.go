@@ -67,7 +67,7 @@ func (s *session) prepareAgain(statement *clientStatement) (*serverStatement, er
 		}
 	}
 	server.switchLiteralSettings(current.shape, statement.shape)
-	prepared := server.prepare(statement, forClient, s.state.getSettingsHash(statement.text))
+	prepared := server.prepare(statement, forClient, s.getSettingsHash(statement.text))
 	server.switchLiteralSettings(statement.shape, current.shape)
 	return prepared, s.awaitReplies()
 }

@@ -2,66 +2,119 @@ package proxy
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 )
 
-// A statement that uses tables or a routine can change settings too, as for row-level security. It cannot run again on
-// another side, so the transaction's log gets the values instead.
+// A SET, and a set_config with constants, are in the transaction's log as they are. Any other statement that changes
+// settings cannot run again on another side, so the log gets the values that the server reports after it.
 
-const (
-	changedSettingsQuery = `SELECT name, setting FROM pg_catalog.pg_settings
-		WHERE source = 'session' AND context = 'user' AND name !~ '^(transaction_|temp_buffers)'
-	UNION ALL SELECT name, pg_catalog.current_setting(name, true) FROM pg_catalog.string_to_table($1, ',') name
-		WHERE pg_catalog.current_setting(name, true) IS NOT NULL
-	UNION ALL SELECT 'role', pg_catalog.current_setting('role')`
-	setLocalQuery     = "SELECT WHERE pg_catalog.set_config($1, $2, true) IS NULL"
-	extendSearchQuery = "SELECT WHERE pg_catalog.set_config('search_path', " +
-		"pg_catalog.quote_ident($1) || ',' || pg_catalog.current_setting('search_path'), true) IS NULL"
+const extendSearchQuery = "SELECT WHERE pg_catalog.set_config('search_path', " +
+	"pg_catalog.quote_ident($1) || ',' || pg_catalog.current_setting('search_path'), true) IS NULL"
+
+var (
+	changedSettingsQuery = buildStateQuery(withSettings, "TABLE setting_rows UNION ALL "+temporaryRows)
+	applySettingsPlan    = &route.Plan{Kind: route.Tableless, Flags: route.CallsSetConfig | route.IsLocal}
 )
 
-var setLocalPlan = &route.Plan{Kind: route.Tableless, Flags: route.CallsSetConfig | route.IsLocal}
+// loggedSettings is the last result of changedSettingsQuery.
+type loggedSettings struct {
+	transactionID uint64
+	settings      []setting
+}
 
-// recordHiddenSettings follows a statement that is not in the log.
+// isRepeatable reports whether a statement only changes settings, and would assign the same values on any connection.
+func (s *subject) isRepeatable() bool {
+	return isLogged(s.plan) && (s.plan.Kind == route.Setting || s.text != nil && s.text.IsConstant)
+}
+
+// recordHiddenSettings follows each unit that a side has taken.
 func (s *session) recordHiddenSettings(found *subject) {
-	if found.text == nil || isLogged(found.plan) || found.plan.Kind == route.Transaction || !found.unit.runsStatement() {
+	if found.text == nil || found.isRepeatable() || found.plan.Kind == route.Transaction || !found.unit.runsStatement() {
 		return
 	}
-	effects := s.proxy.source.Catalog.GetEffects(found.text)
-	changesSession := effects.Flags&sqltext.MayChangeSession != 0
-	s.server.part.hasState = s.server.part.hasState || changesSession
-	// Reading the values takes a snapshot, so a statement that takes none must not cause it.
-	mayRunRoutine := len(found.text.CalledNames) > 0 || found.text.MayHideCommands || effects.Flags&sqltext.MayWrite != 0
-	if mayRunRoutine && (found.plan.Has(route.CallsSetConfig) || len(effects.CustomSettings) > 0 ||
-		changesSession && effects.Flags&sqltext.ChangesCatalog == 0) {
-		s.routing.transaction.unloggedSide = s.server.side
+	flags, server := s.getEffects(found.text, found.arguments).Flags, s.server
+	server.part.hasState = server.part.hasState || flags&(sqltext.MayChangeSession|sqltext.SetsUnlistedSetting) != 0
+	switch {
+	case len(found.text.Names) > 0 && found.text.Names[0] == "lock":
+		// It runs no routine, and takes no snapshot, which a read of the values would.
+	case flags&sqltext.ChangesSettings != 0 || found.plan.Has(route.CallsSetConfig):
+		s.recordHiddenChange(server)
+	case flags&sqltext.MayChangeSession != 0 && flags&(sqltext.MayUseTables|sqltext.Deallocates) != 0:
+		// It may have created or dropped a temporary table.
+		s.routing.transaction.hasStaleSettings = true
 	}
 }
 
-// logHiddenSettings precedes a statement. It costs nothing while no handoff is possible.
+// recordHiddenChange follows a change of server's settings that the transaction's log lacks.
+func (s *session) recordHiddenChange(server *serverConnection) {
+	s.routing.transaction.unloggedSide, server.hasHiddenChange = server.side, server.needsProbe
+}
+
+// logHiddenSettings precedes a statement. It reads no values while no handoff is possible.
 func (s *session) logHiddenSettings(next *route.Plan) error {
+	if err := s.readCommittedSettings(); err != nil {
+		return err
+	}
 	transaction := &s.routing.transaction
-	if transaction.unloggedSide == nil || transaction.isFailed || isTransactionEnd(next) {
+	target := transaction.unloggedSide
+	if target == nil || transaction.isFailed || next.Control == route.Rollback || isTransactionEnd(next) && !s.hasOtherParts() {
 		return nil
 	}
 	if _, hasLease := s.proxy.source.Ownership.GetLast(); hasLease {
 		return nil
 	}
-	names := strings.Join(s.state.customSettings.CustomSettings, ",")
-	values, err := s.runQuery(destination{side: transaction.unloggedSide}, changedSettingsQuery, names)
+	rows, err := s.readState(target, changedSettingsQuery, s.state.joinSettingNames())
 	if err != nil {
 		return err
 	}
+	settings, others := splitState(rows)
 	transaction.unloggedSide = nil
-	for setting := range slices.Chunk(values, 2) {
-		s.recordControl(logEntry{
-			plan: setLocalPlan, text: setLocalQuery, parameterTypes: emptyStatementKey.parameterTypes,
-			arguments: encodeArguments(setting...),
-		})
+	if len(listNames(others, boundSetting)) > 0 {
+		s.server.boundTransactionID, s.server.part.hasState = transaction.id, true
 	}
-	return s.refreshSettings()
+	s.logSettings(s.identity.omitDefaultRole(slices.Clone(settings)))
+	s.setTransactionSettings(target, rows)
+	return nil
+}
+
+// logSettings takes all settings of the transaction, from the session's server connection.
+func (s *session) logSettings(settings []setting) {
+	transaction, state := &s.routing.transaction, &s.state
+	before := state.settings.settings
+	if state.logged.transactionID == transaction.id {
+		before = state.logged.settings
+	}
+	state.logged = loggedSettings{transaction.id, settings}
+	if s.server.hasHiddenChange {
+		state.merge.recordChanges(s.server, before, settings)
+	}
+	// Finding the settings to reset costs a read of pg_settings.
+	resetsOthers := slices.ContainsFunc(transaction.log, func(entry logEntry) bool { return isLogged(entry.plan) }) ||
+		slices.ContainsFunc(state.settings.settings, func(old setting) bool { return findSetting(settings, old.name).kind == 0 })
+	encoded := s.identity.encodeSettings(settings)
+	if last := len(transaction.log) - 1; last >= 0 && transaction.log[last].plan == applySettingsPlan &&
+		len(listChangedNames(before, settings)) == 0 {
+		return
+	}
+	s.recordControl(logEntry{
+		plan: applySettingsPlan, text: applySettingsQuery, parameterTypes: emptyStatementKey.parameterTypes,
+		arguments: encodeArguments(encoded, "true", strconv.FormatBool(resetsOthers)),
+	})
+}
+
+// recordLoggedCommand precedes a command of the log on the session's server connection.
+func (s *session) recordLoggedCommand(entry logEntry) {
+	if !isLogged(entry.plan) || entry.plan.Has(route.IsLocal) {
+		return
+	}
+	statement := s.proxy.statements.Classify([]byte(entry.text))
+	if statement.Flags&sqltext.MayChangeSession != 0 || len(statement.SettingParameters) > 0 {
+		s.requestProbe(s.server)
+	}
 }
 
 // namesConstraints is true for a SET CONSTRAINTS with names, which the planner does not qualify.

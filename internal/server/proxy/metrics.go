@@ -69,8 +69,8 @@ func (p *Proxy) listSessions() []*session {
 func (p *Proxy) countPinnedSessions() (count int) {
 	for _, session := range p.listSessions() {
 		session.mutex.Lock()
-		state := &session.state
-		if session.server != nil && (session.server.isPinned || state.isPinnedForLife || state.sequences.isPinned) {
+		server := session.server
+		if server != nil && (server.isPinned || server.isPinnedForLife || session.state.sequences.isPinned) {
 			count++
 		}
 		session.mutex.Unlock()

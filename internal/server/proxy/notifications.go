@@ -144,7 +144,7 @@ func (s *session) deliverNotifications() {
 	var output []byte
 	for _, queued := range listener.queue {
 		// A session that is pinned for life has no probes.
-		if slices.Contains(listener.channels, queued.Channel) || s.state.needsProbe {
+		if slices.Contains(listener.channels, queued.Channel) || s.server != nil && s.server.needsProbe {
 			output = pgwire.AppendEncoded(output, (*pgproto3.NotificationResponse)(queued))
 		}
 	}

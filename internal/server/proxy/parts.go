@@ -41,7 +41,7 @@ func (s *session) hasAnyState() bool { return s.hasState(s.server) || s.hasOther
 func (s *session) getCurrentSide() *side {
 	transaction := &s.routing.transaction
 	var current *side
-	if s.isPart(s.server) {
+	if s.isPart(s.server) || s.server != nil && s.server == s.findUnreadConnection() {
 		current = s.server.side
 	}
 	if transaction.isFailed && current != nil {
@@ -99,18 +99,16 @@ func (s *session) enterSide(target *side) error {
 			return err
 		}
 	}
+	if err := s.requireKnownSettings(target); err != nil {
+		return err
+	}
 	if s.server == nil {
 		if err := s.takeServer(target); err != nil {
 			return err
 		}
 	}
 	server := s.server
-	if server.stateVersion != s.state.version && server.isIdle() {
-		// It is pinned, and another connection has changed the settings.
-		server.lastOwner = nil
-		s.sendReset()
-		server.lastOwner, server.mayHaveSessionState = s, true
-	}
+	s.updateSettings()
 	if server.side != target {
 		server.side, server.hasUnnamedStatement = target, server.hasUnnamedStatement && server.side == nil
 	}
@@ -255,7 +253,7 @@ func (s *session) parkServer() { s.server, s.routing.parked = nil, append(s.rout
 
 // rollBackPart makes the session's server connection idle, and reads what it has changed in the session.
 func (s *session) rollBackPart() error {
-	server, transaction := s.server, &s.routing.transaction
+	server := s.server
 	// A check that fails makes the server skip the first ROLLBACK.
 	for isChecked := s.sendWriteCheck(); !server.isIdle() || server.isSkipping; isChecked = false {
 		if server.isSkipping {
@@ -276,13 +274,7 @@ func (s *session) rollBackPart() error {
 		}
 	}
 	server.part = part{}
-	needsProbe := s.state.needsProbe
-	if err := s.probeIfNeeded(); err != nil {
-		return err
-	}
-	// The rest of the transaction can still commit a change.
-	s.state.needsProbe = needsProbe && (transaction.isOpen() || s.hasOtherParts())
-	return nil
+	return s.probeIfNeeded()
 }
 
 // sendLog brings the session's server connection up to date with the transaction.
@@ -300,9 +292,7 @@ func (s *session) sendLog() {
 		default:
 			server.sendHiddenCommand(entry.text, request{origin: forRouting})
 		}
-		if entry.plan.Kind != route.Transaction && !entry.plan.Has(route.IsLocal) {
-			server.mayHaveSessionState = true
-		}
+		s.recordLoggedCommand(entry)
 	}
 	server.part.logCount = len(log)
 }

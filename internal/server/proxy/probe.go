@@ -1,79 +1,96 @@
 package proxy
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 )
 
-const (
-	probeStatementName = reservedPrefix + "probe"
-	// advisoryLockRowName is not a valid name of a setting.
-	advisoryLockRowName = "advisory lock"
-)
+const probeStatementName = reservedPrefix + "probe"
 
 // bufferCheckQuery fails once the backend has used a temporary table. No catalog shows that after a rollback.
 const bufferCheckQuery = "SELECT WHERE pg_catalog.set_config('temp_buffers', '100', true) = " +
 	"pg_catalog.set_config('temp_buffers', '101', true)"
 
-// probeQuery returns a row for each setting to replay, in order, and a row with a NULL if the session has other state.
-// Such a row names a channel after a space. The last column marks an empty custom setting that no loaded extension
-// defines. $1 is the custom settings' names, $2 the startup's application_name and $3 the user.
-//
-// Replaying a setting that needs a privilege could fail, as could temp_buffers, and idle_session_timeout needs a
-// backend of its own, so these count as other state. The startup's application_name is a setting of the session and
-// not of the connection, so this restores it after a RESET.
-const probeQuery = `WITH settings AS MATERIALIZED (SELECT name, setting, source, context FROM pg_catalog.pg_settings),
-	arguments(names, application) AS (SELECT pg_catalog.convert_from($1, 'UTF8'), pg_catalog.convert_from($2, 'UTF8'))
-SELECT pg_catalog.convert_to(name, 'UTF8'), pg_catalog.convert_to(value, 'UTF8'), step = 2 AND value = '' FROM (
-	SELECT 1, name, CASE WHEN context = 'user' AND name <> 'temp_buffers'
-			AND (name <> 'idle_session_timeout' OR setting = '0') THEN setting END
-		FROM settings WHERE source = 'session'
-			AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
-	UNION ALL SELECT 1, name, pg_catalog.set_config(name, application, false) FROM settings, arguments
-		WHERE name = 'application_name' AND source <> 'session' AND application <> ''
-	UNION ALL SELECT 2, custom, pg_catalog.current_setting(custom, true)
-		FROM arguments, pg_catalog.string_to_table(names, ',') custom
-		WHERE custom NOT IN (SELECT name FROM settings) AND pg_catalog.current_setting(custom, true) IS NOT NULL
-	UNION ALL SELECT 3, 'session_authorization', session_user::text
-		WHERE session_user <> pg_catalog.convert_from($3, 'UTF8')
-	UNION ALL SELECT 4, 'role', pg_catalog.current_setting('role')
-	UNION ALL SELECT 5, ' ' || channel, NULL FROM pg_catalog.pg_listening_channels() channel
-	UNION ALL SELECT 6, '', NULL WHERE EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
+// probeRows has the session's whole state.
+const probeRows = "TABLE setting_rows UNION ALL " + temporaryRows + `
+	UNION ALL SELECT '7', '', '' WHERE EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
 		OR EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE from_sql)
 		OR EXISTS (SELECT FROM pg_catalog.pg_depend WHERE refobjid = pg_catalog.pg_my_temp_schema()
 			AND refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass)
-	UNION ALL SELECT 7, '` + advisoryLockRowName + `', NULL
-		WHERE EXISTS (SELECT FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid())
-) state(step, name, value) ORDER BY step`
+	UNION ALL SELECT '8', channel, '' FROM pg_catalog.pg_listening_channels() channel
+	UNION ALL SELECT '9', '', ''
+		WHERE EXISTS (SELECT FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid())`
 
-type probeResult struct {
-	isRunning              bool
-	settings               []pgwire.Parameter
-	placeholders, channels []string
-	needsPin, hasFailed    bool
-	hasAdvisoryLock        bool
+var (
+	// The startup's application_name, $4, is a setting of the session and not of the connection, so probeQuery restores
+	// it after a RESET.
+	probeQuery = buildStateQuery(withSettings, probeRows+`
+	UNION ALL SELECT '1', name, pg_catalog.set_config(name, pg_catalog.convert_from($4, 'UTF8'), false) FROM settings
+		WHERE name = 'application_name' AND source <> 'session' AND pg_catalog.length($4) > 0`)
+	// restrictedProbeQuery is for a role that may not call set_config.
+	restrictedProbeQuery = buildStateQuery(withSettings, probeRows)
+	probeParameterTypes  = "\x00\x04" + strings.Repeat("\x00\x00\x00\x11", 4)
+)
+
+// probeState is what a server connection and its owner's sessionState know of each other.
+type probeState struct {
+	// settings is what the backend had at its last reset or probe, outside a transaction.
+	settings *settingSet
+	// needsProbe means that a statement since then may have changed the session. The first ran in the transaction with
+	// changeTransactionID, which is 0 if the session did not route.
+	needsProbe          bool
+	changeTransactionID uint64
+	// hasHiddenChange means that one of those statements is in no log, so that no other connection has run it.
+	hasHiddenChange bool
+
+	isProbing bool
+	rows      []setting
+	// probeFailure is the last probe's error, until the next statement.
+	probeFailure error
+	// lacksPrivilege selects restrictedProbeQuery.
+	lacksPrivilege bool
+}
+
+// requestProbe precedes a command that may change the session on server.
+func (s *session) requestProbe(server *serverConnection) {
+	if !server.needsProbe {
+		server.needsProbe, server.changeTransactionID = true, 0
+		if s.routing.isActive {
+			server.changeTransactionID = s.routing.transaction.id
+		}
+	}
+}
+
+// needsProbe applies to the session's server connection. It is false for a session that never leaves that.
+func (s *session) needsProbe() bool {
+	server := s.server
+	return server != nil && server.needsProbe && server.probeFailure == nil && (!server.isPinnedForLife || s.routing.isActive)
 }
 
 // sendProbe asks an idle server connection for the session's state. The client does not wait for the answer.
 func (s *session) sendProbe() {
 	server, state := s.server, &s.state
-	state.needsProbe, state.probe = false, probeResult{isRunning: true}
+	server.needsProbe, server.isProbing, server.probeFailure = false, true, nil
 	s.proxy.metrics.probeCount.Add(1)
 	if !server.hasTemporaryBuffers {
 		server.sendHiddenCommand(bufferCheckQuery, request{origin: forBufferCheck})
 		server.sendSync(forBufferCheck)
 	}
 	if !server.hasProbeStatement {
+		query := probeQuery
+		if server.lacksPrivilege {
+			query = restrictedProbeQuery
+		}
 		server.output = pgwire.AppendStatementMessage(server.output, pgwire.Close, probeStatementName)
 		server.expect(request{messageType: pgwire.Close, origin: forProbe})
-		server.output = pgwire.AppendParse(server.output, probeStatementName, probeQuery, "\x00\x00")
+		server.output = pgwire.AppendParse(server.output, probeStatementName, query, probeParameterTypes)
 		server.expect(request{messageType: pgwire.Parse, origin: forProbe})
 		server.hasProbeStatement = true
 	}
-	names := strings.Join(state.customSettings.CustomSettings, ",")
-	server.output = appendCall(server.output, probeStatementName, names,
-		state.applicationName, s.identity.login.User)
+	server.output = appendCall(server.output, probeStatementName, state.joinSettingNames(), s.identity.login.User,
+		s.proxy.groupNames, state.applicationName)
 	server.expect(request{messageType: pgwire.Bind, origin: forProbe})
 	server.expect(request{messageType: pgwire.Execute, origin: forProbe})
 	server.sendSync(forProbe)
@@ -82,37 +99,54 @@ func (s *session) sendProbe() {
 	server.output = resetBuffer(server.output)
 }
 
-func (s *sessionState) recordProbeRow(frame pgwire.Frame) {
+func (p *probeState) recordProbeRow(frame pgwire.Frame) {
 	fields := pgwire.Fields{Rest: frame.GetBody()}
 	fields.ReadCount()
-	name, value, isPlaceholder := fields.ReadValue(), fields.ReadValue(), fields.ReadValue()
-	// A value that is too long for one frame is nil too.
-	switch {
-	case value == nil:
-		s.probe.needsPin = true
-		s.probe.hasAdvisoryLock = s.probe.hasAdvisoryLock || string(name) == advisoryLockRowName
-		if channel, isChannel := strings.CutPrefix(string(name), " "); isChannel {
-			s.probe.channels = append(s.probe.channels, channel)
-		}
-	case string(isPlaceholder) == "\x01":
-		s.probe.placeholders = append(s.probe.placeholders, string(name))
-	default:
-		s.probe.settings = append(s.probe.settings, pgwire.Parameter{Name: string(name), Value: string(value)})
+	p.rows = appendStateRow(p.rows, string(fields.ReadValue()), string(fields.ReadValue()), string(fields.ReadValue()))
+}
+
+// recordProbeError takes the body of an ErrorResponse.
+func (c *serverConnection) recordProbeError(body []byte) {
+	const insufficientPrivilege = "42501"
+	failure := pgwire.DecodeError(body)
+	if c.probeFailure = failure; failure.Code == insufficientPrivilege {
+		// A replay would fail too.
+		c.lacksPrivilege, c.isPinnedForLife = true, true
 	}
 }
 
 func (s *session) finishProbe() {
-	state := &s.state
-	state.setSettings(state.probe.settings, state.probe.placeholders)
-	s.server.isPinned, s.server.stateVersion = state.probe.needsPin, state.version
-	s.server.hasSessionLock = state.probe.hasAdvisoryLock || state.probe.hasFailed
-	if state.probe.hasFailed {
-		s.server.isPinned, state.retriesProbe, s.server.hasProbeStatement = true, true, false
-	} else {
-		state.routingSettings = s.identity.routingSettings.override(state.probe.settings)
+	server := s.server
+	rows := server.rows
+	server.rows, server.isProbing = nil, false
+	if server.probeFailure != nil {
+		server.needsProbe, server.hasSessionLock, server.hasProbeStatement = true, true, false
+		return
 	}
-	if !state.probe.hasFailed && s.server.database.isSource() {
-		s.confirmChannels(state.probe.channels)
+	settings, others := splitState(rows)
+	server.isPinned, server.hasSessionLock = len(others) > 0, len(listNames(others, advisoryLock)) > 0
+	server.hasBoundSetting = len(listNames(others, boundSetting)) > 0
+	s.mergeSettings(server, settings)
+	if server.database.isSource() {
+		s.state.routingSettings.temporaryNames = joinTemporaryNames(others)
+		s.confirmChannels(listNames(others, listenedChannel))
 	}
-	state.probe = probeResult{}
+}
+
+// splitState returns the rows that can be replayed, and the others.
+func splitState(rows []setting) (settings, others []setting) {
+	index := slices.IndexFunc(rows, func(row setting) bool { return row.kind >= boundSetting })
+	if index < 0 {
+		return rows, nil
+	}
+	return rows[:index:index], rows[index:]
+}
+
+func listNames(rows []setting, kind settingKind) (names []string) {
+	for _, row := range rows {
+		if row.kind == kind {
+			names = append(names, row.name)
+		}
+	}
+	return names
 }

@@ -15,6 +15,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -87,6 +88,8 @@ type Proxy struct {
 	sourceSide *side
 	shardSides []*side
 	planner    *route.Planner
+	// groupNames has the names of the group's tables, one on each line.
+	groupNames string
 	hints      *hintCache
 	waits      streamWaits
 	// heldCount is the number of sessions that wait for a handoff.
@@ -132,6 +135,7 @@ func New(options Options) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.groupNames = strings.Join(slices.Concat(slices.Collect(maps.Keys(options.Group.ShardKeys)), options.Group.ReferenceTables), "\n")
 	p.planner, p.hints = route.NewPlanner(planCacheBytes), newHintCache()
 	p.Traffic = traffic.NewRecorder(traffic.Options{ShardCount: len(options.Shards), FindKeys: p.source.SampleKeys})
 	p.subscriptions.sessions = map[string]map[*session]bool{}

@@ -1,19 +1,15 @@
 package proxy
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
-	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
-	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 )
 
 const (
@@ -32,7 +28,6 @@ const (
 		WHEN 'NO_SHOW_ALL' <> ALL(pg_catalog.pg_settings_get_flags(name)) THEN false
 		ELSE pg_catalog.set_config(name, '', false) IS NULL END`
 	seedStatementName       = reservedPrefix + "seed"
-	sequencesStatementName  = reservedPrefix + "sequences"
 	deallocateStatementName = reservedPrefix + "deallocate"
 	// deallocateQuery removes the statements of SQL's PREPARE, and keeps those of the protocol.
 	deallocateQuery = `DO $$ DECLARE leaked record; BEGIN
@@ -49,7 +44,7 @@ var cleanupCommands = []pgwire.Parameter{
 	{Name: reservedPrefix + "cursors", Value: "CLOSE ALL"},
 	{Name: reservedPrefix + "channels", Value: "UNLISTEN *"},
 	{Name: reservedPrefix + "temporary", Value: "DISCARD TEMP"},
-	{Name: sequencesStatementName, Value: "DISCARD SEQUENCES"},
+	{Name: reservedPrefix + "sequences", Value: "DISCARD SEQUENCES"},
 }
 
 // The encoded parts of a reset. The others are prepared after its BEGIN, because a Parse can take a snapshot.
@@ -60,11 +55,7 @@ var (
 	resetUnlock                    = appendCall(nil, unlockStatementName)
 	resetDeallocate                = appendCall(nil, deallocateStatementName)
 	resetPreparation, resetCleanup = encodeReset()
-	shortReset                     = slices.Concat(resetBegin, pgwire.AppendStatementMessage(nil, pgwire.Close, ""),
-		appendCall(nil, sequencesStatementName), resetCommit)
 )
-
-const shortResetCommandCount = 3
 
 func encodeReset() (preparation, cleanup []byte) {
 	for _, statement := range append([]pgwire.Parameter{
@@ -88,9 +79,9 @@ func quoteLiteral(value string) string {
 }
 
 // appendCommand appends the messages that run sql as the unnamed statement.
-func appendCommand(output []byte, sql string) []byte {
+func appendCommand(output []byte, sql string, arguments ...string) []byte {
 	output = pgwire.AppendParse(output, "", sql, emptyStatementKey.parameterTypes)
-	return pgwire.AppendStatementMessage(appendCall(output, ""), pgwire.Close, "")
+	return pgwire.AppendStatementMessage(appendCall(output, "", arguments...), pgwire.Close, "")
 }
 
 // appendCall appends a Bind and an Execute, with parameters and results in binary format.
@@ -104,64 +95,41 @@ func appendCall(output []byte, statementName string, arguments ...string) []byte
 	return pgwire.AppendEncoded(output, bind, &pgproto3.Execute{})
 }
 
-// isPlanned reports whether a statement is of a kind that a shard can run, whose code the planner has therefore seen.
-func isPlanned(plan *route.Plan) bool {
-	return plan.Kind == route.Keyed || plan.Kind == route.Lookup || plan.Kind == route.Tableless ||
-		plan.Kind == route.Transaction && plan.Control != route.TwoPhase
-}
-
-func (s *session) runsOpaqueCode(statement *sqltext.Statement) bool {
-	return s.proxy.source.Catalog.GetEffects(statement).Flags&sqltext.RunsOpaqueCode != 0
-}
-
-// sendReset replaces the state of the connection's last owner with the session's. It relies on the analysis of that
-// owner's statements only if each isPlanned and has run no opaque code. Sequence values and the unnamed statement are
-// then all that can be left. RESET ALL would also remove the fence's proof, and make the next check run its queries.
+// sendReset replaces the state of the connection's last owner with the session's.
 //
 // The reset is a transaction of its own, which a rollback of the client's cannot undo. It has no Sync: it then costs
 // no round trip and no packet, and if it fails, the server skips the client's batch.
 func (s *session) sendReset() {
-	server := s.server
-	server.hasUnnamedStatement = false
+	server, settings := s.server, s.state.settings
 	s.state.sequences.recordReset()
-	hasSameSettings := !server.mayHaveSessionState && bytes.Equal(server.replay, s.state.replay)
-	server.stateVersion, server.replay, server.mayHaveSessionState = s.state.version, s.state.replay, false
-	server.hasForeignSequenceValues = false
-	switch {
-	case server.lastOwner == nil || !hasSameSettings:
-	case !server.database.isSource():
-		server.hasForeignSequenceValues = true
-		return
-	case server.hasResetStatements && len(server.aliases) == 0:
-		// The source's next statement can be any, such as a VACUUM, which no command of the router may precede.
-		server.output = append(server.output, shortReset...)
-		server.expect(request{messageType: pgwire.Execute, origin: forReset, commandCount: shortResetCommandCount})
+	server.hasUnnamedStatement, server.settings, server.boundState = false, settings, boundState{}
+	// A plan from before a change of the definitions may have a value that their analysis would not expect.
+	routines := s.proxy.source.Catalog.GetRoutines()
+	hasState := server.lastOwner != nil || server.upstream.HasLoginTrigger && !s.state.awaitsLoginState
+	discardsPlans := hasState && (server.hasSessionPlans || routines.MayCacheSessionValue && server.routinesID != routines.GetID())
+	server.hasSessionPlans, server.routinesID = false, routines.GetID()
+	if !hasState && settings.replayCount == 0 {
 		return
 	}
-	reset := request{messageType: pgwire.Execute, origin: forReset, commandCount: 2 + s.state.replayCount}
-	if server.lastOwner == nil && s.state.replayCount == 0 {
-		return
-	}
+	reset := request{messageType: pgwire.Execute, origin: forReset, commandCount: 2 + settings.replayCount}
 	for name := range server.aliases {
 		server.output = pgwire.AppendStatementMessage(server.output, pgwire.Close, name)
 	}
 	clear(server.aliases)
-	if !server.hasResetStatements {
-		server.output = append(server.output, resetBeginPreparation...)
-	}
-	server.output = append(server.output, resetBegin...)
-	if !server.hasResetStatements {
-		server.output, server.hasResetStatements = append(server.output, resetPreparation...), true
+	server.appendResetBegin()
+	if discardsPlans {
+		server.output = appendCommand(server.output, "DISCARD PLANS")
+		reset.commandCount++
 	}
 	// Listing the prepared statements can cost several point reads, so it is omitted where no code can have run
 	// PREPARE.
-	deallocates := server.lastOwner != nil && (server.mayHaveRunPrepare || s.proxy.source.Catalog.HasHadDynamicCode())
+	deallocates := hasState && (server.mayHaveRunPrepare || server.lastOwner == nil || s.proxy.source.Catalog.HasHadDynamicCode())
 	server.mayHaveRunPrepare = false
-	if server.lastOwner != nil {
+	if hasState {
 		reset.commandCount += server.appendCleanup(deallocates)
 		s.proxy.metrics.resetCount.Add(1)
 	}
-	server.output = append(server.output, s.state.replay...)
+	server.output = append(server.output, settings.replay...)
 	if !deallocates || server.upstream.CanCleanSelectively {
 		server.output = append(server.output, resetCommit...)
 	} else {
@@ -170,6 +138,36 @@ func (s *session) sendReset() {
 		server.forgetStatements()
 		reset.commandCount++
 	}
+	server.expect(reset)
+}
+
+func (c *serverConnection) appendResetBegin() {
+	if !c.hasResetStatements {
+		c.output = append(c.output, resetBeginPreparation...)
+	}
+	c.output = append(c.output, resetBegin...)
+	if !c.hasResetStatements {
+		c.output, c.hasResetStatements = append(c.output, resetPreparation...), true
+	}
+}
+
+// updateSettings gives a pinned connection the changes that another has committed, and keeps the rest of its state.
+func (s *session) updateSettings() {
+	server, settings := s.server, s.state.settings
+	if server.settings == settings || !server.isIdle() {
+		return
+	}
+	reset := request{messageType: pgwire.Execute, origin: forReset, commandCount: 3}
+	server.appendResetBegin()
+	if server.settings == discardedSettings {
+		server.output = appendCommand(server.output, "RESET ALL")
+		reset.commandCount++
+	}
+	const binaryFalse, binaryTrue = "\x00", "\x01"
+	server.output = appendCommand(server.output, applySettingsQuery, s.identity.encodeSettings(settings.settings),
+		binaryFalse, binaryTrue)
+	server.output = append(server.output, resetCommit...)
+	server.hasUnnamedStatement, server.settings = false, settings
 	server.expect(reset)
 }
 

@@ -2,56 +2,76 @@ package proxy
 
 import (
 	"cmp"
+	"encoding/hex"
 	"slices"
 	"strings"
 
-	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/upstream"
 )
 
-// routingSettings has the settings that a statement's route depends on.
-type routingSettings struct{ searchPath, defaultIsolation, shardKey string }
+// routingSettings has the values, as the server has reported them, that a statement's route depends on.
+type routingSettings struct {
+	searchPath, defaultIsolation, shardKey string
+	// role is "none" if the current role is sessionUser.
+	role, sessionUser    string
+	transformsNullEquals bool
+	// temporaryNames is as in route.Environment.
+	temporaryNames string
+}
 
-const (
-	searchPathSetting, isolationSetting = "search_path", "default_transaction_isolation"
-	settingsQuery                       = "SELECT pg_catalog.current_setting('" + searchPathSetting +
-		"'), pg_catalog.current_setting('" + route.KeySetting + "', true)"
-)
+var routingSettingNames = []string{
+	"search_path", "default_transaction_isolation", "role", "session_authorization", "transform_null_equals", route.KeySetting,
+}
+
+// routingSettingsQuery takes routingSettingNames in $1. It is much faster than a read of pg_settings.
+var routingSettingsQuery = buildStateQuery(withArguments, `SELECT '1', name, COALESCE(pg_catalog.current_setting(name, true), '')
+	FROM arguments, pg_catalog.string_to_table(names, ',') name UNION ALL `+temporaryRows)
 
 // listShownSettings returns the routingSettings that a new connection has.
 func listShownSettings(login upstream.Login) []string {
-	if strings.Contains(login.Parameters, route.KeySetting) {
-		return []string{searchPathSetting, isolationSetting, route.KeySetting}
+	if strings.Contains(login.Parameters+login.SourceDefaults, route.KeySetting) {
+		return routingSettingNames
 	}
-	return []string{searchPathSetting, isolationSetting}
+	return routingSettingNames[:len(routingSettingNames)-1]
 }
 
-func (r routingSettings) override(settings []pgwire.Parameter) routingSettings {
-	for _, setting := range settings {
-		switch setting.Name {
-		case searchPathSetting:
-			r.searchPath = setting.Value
-		case isolationSetting:
-			r.defaultIsolation = setting.Value
+func (r routingSettings) override(settings []setting) routingSettings {
+	for _, entry := range settings {
+		switch entry.name {
+		case "search_path":
+			r.searchPath = entry.value
+		case "default_transaction_isolation":
+			r.defaultIsolation = entry.value
+		case "role":
+			r.role = entry.value
+		case "session_authorization":
+			r.sessionUser = entry.value
+		case "transform_null_equals":
+			r.transformsNullEquals = entry.value == "on"
 		case route.KeySetting:
-			r.shardKey = setting.Value
+			r.shardKey = entry.value
 		}
 	}
 	return r
+}
+
+func joinTemporaryNames(rows []setting) string {
+	return strings.Join(listNames(rows, temporaryRelation), "\n")
 }
 
 func (r *routingSettings) hasSnapshotIsolation() bool {
 	return !strings.HasPrefix(r.defaultIsolation, "read ")
 }
 
+// changesRoutingSettings takes a command with constant names.
 func changesRoutingSettings(entry logEntry) bool {
 	if entry.plan.Kind == route.Setting {
-		return slices.Contains([]string{"", "schema", searchPathSetting, route.KeySetting}, entry.plan.Name)
+		return entry.plan.Name == "" || entry.plan.Name == "schema" || slices.Contains(routingSettingNames, entry.plan.Name)
 	}
 	text := strings.ToLower(entry.text + entry.arguments)
-	return entry.plan.Kind == route.Tableless &&
-		(strings.Contains(text, searchPathSetting) || strings.Contains(text, route.KeySetting))
+	return entry.plan.Kind == route.Tableless && (strings.ContainsAny(entry.text, `|\`) ||
+		slices.ContainsFunc(routingSettingNames, func(name string) bool { return strings.Contains(text, name) }))
 }
 
 func (s *session) getSettings() *routingSettings {
@@ -59,9 +79,15 @@ func (s *session) getSettings() *routingSettings {
 }
 
 func (s *session) getEnvironment() route.Environment {
+	settings := s.getSettings()
+	user := settings.role
+	if user == "none" {
+		user = settings.sessionUser
+	}
 	return route.Environment{
-		SearchPath: s.getSettings().searchPath, User: s.identity.login.User,
-		HasBackslashEscapes: s.state.hasBackslashEscapes, HasOtherEncoding: s.state.hasOtherEncoding,
+		SearchPath: settings.searchPath, User: user, TemporaryNames: settings.temporaryNames,
+		TransformsNullEquals: settings.transformsNullEquals,
+		HasBackslashEscapes:  s.state.hasBackslashEscapes, HasOtherEncoding: s.state.hasOtherEncoding,
 	}
 }
 
@@ -73,17 +99,55 @@ func (s *session) hasSnapshotIsolation() bool {
 	return s.state.routingSettings.hasSnapshotIsolation()
 }
 
-// refreshSettings reads the settings that the transaction has changed.
+// refreshSettings precedes the planning of a statement on tables, and reads what may have changed since the last one.
 func (s *session) refreshSettings() error {
+	if err := s.logHiddenSettings(tablelessPlan); err != nil {
+		return err
+	}
+	if s.findUnreadConnection() != nil && s.proxy.source.Ownership.PeekLast().IsDivided {
+		return errUnknownSettings
+	}
 	transaction := &s.routing.transaction
 	if !transaction.hasStaleSettings || transaction.isFailed {
 		return nil
 	}
-	values, err := s.runQuery(destination{side: s.getCurrentSide()}, settingsQuery)
-	if err != nil {
-		return err
+	target := s.getCurrentSide()
+	if s.findConnection(s.mayHaveNewTemporaryTable) != nil {
+		target = s.proxy.sourceSide
 	}
-	transaction.settings = &routingSettings{searchPath: values[0], shardKey: values[1]}
-	transaction.hasStaleSettings = false
-	return nil
+	rows, err := s.readState(target, routingSettingsQuery, strings.Join(routingSettingNames, ","))
+	if err == nil {
+		s.setTransactionSettings(target, rows)
+	}
+	return err
+}
+
+func (s *session) mayHaveNewTemporaryTable(server *serverConnection) bool {
+	return server.database.isSource() && server.needsProbe && s.isPart(server) && server.part.hasState
+}
+
+// setTransactionSettings takes the rows of a query on target.
+func (s *session) setTransactionSettings(target *side, rows []setting) {
+	transaction, settings := &s.routing.transaction, s.identity.routingSettings.override(rows)
+	settings.temporaryNames = s.getSettings().temporaryNames
+	if target.isSource() {
+		settings.temporaryNames = joinTemporaryNames(rows)
+	}
+	transaction.settings = &settings
+	transaction.hasStaleSettings = transaction.hasStaleSettings && !target.isSource() &&
+		s.findConnection(s.mayHaveNewTemporaryTable) != nil
+}
+
+// readState runs a query of buildStateQuery in the transaction.
+func (s *session) readState(target *side, query, settingNames string) (rows []setting, err error) {
+	encode := func(text string) string { return `\x` + hex.EncodeToString([]byte(text)) }
+	values, err := s.runQuery(destination{side: target}, query, encode(settingNames), encode(s.identity.login.User),
+		encode(s.proxy.groupNames))
+	if err != nil {
+		return nil, err
+	}
+	for row := range slices.Chunk(values, 3) {
+		rows = appendStateRow(rows, row[0], row[1], row[2])
+	}
+	return rows, nil
 }

@@ -22,6 +22,9 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 	if bound := s.routing.transaction.bound; chosen.binds && bound != nil && bound != chosen.side && !found.usesPortal {
 		return route.ErrTwoSides
 	}
+	if err := s.requireBoundState(found, chosen.side); err != nil {
+		return err
+	}
 	if !found.usesPortal {
 		if err := s.requireSideValues(found, chosen.side); err != nil {
 			return err
@@ -60,7 +63,7 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 	if found.readsSequenceValue() || found.text != nil && namesConstraints(found.plan, found.text.Text) {
 		isAttempt = server.extendSearchPath() || isAttempt
 	}
-	isAttempt = s.discardForeignSequenceValues(found) || isAttempt || chosen.needsRow || s.routing.attempt.mayMeetFence
+	isAttempt = isAttempt || chosen.needsRow || s.routing.attempt.mayMeetFence
 	isAttempt = isAttempt && !u.isPartial
 	if isAttempt {
 		s.routing.attempt.state = attemptOpen
@@ -74,7 +77,6 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 	s.routing.hasChangedReferences = s.routing.hasChangedReferences || s.proxy.mayWriteReferences(found.plan)
 	server.query, server.part.hasRun = found.query, server.part.hasRun || found.plan.Kind > route.Setting ||
 		found.plan.Kind == route.Tableless
-	server.mayHaveSessionState = server.mayHaveSessionState || chosen.side.isSource() && !isPlanned(found.plan)
 	server.part.isUnverified = server.part.isUnverified || found.plan.Kind > route.Setting ||
 		found.plan.Kind == route.Tableless && (found.usesPortal || u.runsStatement())
 	server.mayMoveRow = found.plan.Has(route.AssignsKey) && !chosen.side.isSource() &&
@@ -115,18 +117,6 @@ func (s *session) finishSending(sent sentUnit) error {
 	u.needsSync = u.needsSync && !sent.hasSync
 	s.recordStatement(sent.subject, sent.destination)
 	return nil
-}
-
-// discardForeignSequenceValues completes a reset that a shard's connection has omitted, once that matters.
-func (s *session) discardForeignSequenceValues(found *subject) (hasRequest bool) {
-	server := s.server
-	if !server.hasForeignSequenceValues || found.text == nil || !found.plan.Has(route.WritesShard) &&
-		s.proxy.source.Catalog.GetEffects(found.text).Flags&(sqltext.MayWrite|sqltext.ReadsSequenceState) == 0 {
-		return false
-	}
-	server.sendQuery(forRouting, "DISCARD SEQUENCES")
-	server.hasForeignSequenceValues = false
-	return true
 }
 
 // mayAssignOtherShard is false if the statement's known values of the shard key all belong to target.

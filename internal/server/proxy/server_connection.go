@@ -61,15 +61,14 @@ type serverConnection struct {
 
 	// lastOwner is the session whose state the backend has, or nil for a new one.
 	lastOwner *session
-	// stateVersion is the sessionState.version of lastOwner that the backend has, and replay that state's settings.
-	stateVersion uint64
-	replay       []byte
-	// mayHaveSessionState means that a statement since the last reset may have changed the session.
-	mayHaveSessionState bool
-	// hasForeignSequenceValues means that currval may return a value of an earlier owner.
-	hasForeignSequenceValues bool
-	// isPinned is the last probe's result. mayGetCancel means that a cancel request may still arrive.
-	isPinned, mayGetCancel bool
+	probeState
+	boundState
+	// isPinned is the last probe's result, and isPinnedForLife is for state that no probe can list. mayGetCancel means
+	// that a cancel request may still arrive.
+	isPinned, isPinnedForLife, mayGetCancel bool
+	// hasSessionPlans means that a cached plan may have a value of lastOwner, by the Routines with routinesID.
+	hasSessionPlans bool
+	routinesID      uint64
 	// hasSessionLock means that the last probe has found an advisory lock, or has failed.
 	hasSessionLock bool
 	// mayHaveRunPrepare means that lastOwner has sent a text that could run SQL's PREPARE without a stored routine.
@@ -108,7 +107,8 @@ func newServerConnection(d *database, acquired *slot, connection *upstream.Conne
 	}
 	return &serverConnection{
 		database: d, slot: acquired, upstream: connection, socket: socket, status: pgwire.StatusIdle,
-		openTime: time.Now(), aliases: map[string]bool{}, confirmedEpochs: map[int]uint32{},
+		probeState: probeState{settings: noSettings},
+		openTime:   time.Now(), aliases: map[string]bool{}, confirmedEpochs: map[int]uint32{},
 		reader: pgwire.NewReader(pgwire.ReaderOptions{
 			BufferLength: serverBufferLength, MaxWholeLength: maxDescriptionLength,
 			WholeTypes: string([]byte{pgwire.ParameterDescription, pgwire.RowDescription, pgwire.ParameterStatus}),

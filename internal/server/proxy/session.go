@@ -85,6 +85,9 @@ func newSession(p *Proxy, socket *pgwire.Socket, identity *identity, application
 
 // run serves the client until the session ends. The caller closes the connection.
 func (s *session) run() {
+	if s.identity.hasLoginTrigger {
+		s.adoptLoginState()
+	}
 	s.recheckIdle()
 	err := s.socket.ReadLoop(s.reader, s.processMessages)
 	s.mutex.Lock()

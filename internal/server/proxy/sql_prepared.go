@@ -64,6 +64,5 @@ func (s *session) prepareExecuted(found *subject) (hasRequests bool) {
 		parameterTypes: server.localizeTypes(found.execution.parameterTypes),
 	}
 	server.prepareAlias(found.execution.name, key, forRouting)
-	server.mayHaveSessionState = true
 	return true
 }

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"hash/maphash"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -14,30 +13,33 @@ import (
 
 // sessionState is what a session has beyond its transactions and prepared statements.
 //
-// The proxy does not interpret SET. After a transaction that may have changed the session, it asks the server (the
-// probe), so rollbacks, savepoints and functions need no code. Settings are replayed on the next server connection
-// (the reset). Any other state pins the session to its connection.
+// The proxy does not interpret SET. A text's analysis says only whether to ask, and for which custom settings. The server
+// says what the state is: after the transaction by the probe, and within it by logHiddenSettings. Invariants:
+//
+//  1. A connection gets a statement only after a reset has removed all of another session's state, and has given it
+//     settings. Within a transaction it has then run the log.
+//  2. settings has every committed change, except those of a connection with needsProbe. The session keeps that
+//     connection, and once the transaction has ended it uses no other until a probe has succeeded.
+//  3. A probe contributes only what its own connection has changed, and a failed one nothing. See settingsMerge.
+//  4. State that cannot be replayed pins its connection. A statement that may use boundState runs there, or is refused.
+//  5. A statement is planned by the routingSettings that the server has reported after the last change.
 type sessionState struct {
 	applicationName string
-	// replay has an encoded Bind and Execute for each of replayCount commands.
-	replay      []byte
-	replayCount int
-	// settingsHash covers the settings that can affect a Parse.
-	settingsHash uint64
+	settings        *settingSet
+	merge           settingsMerge
+	logged          loggedSettings
 	// customSettings has the names that the probe asks for.
 	customSettings sqltext.Effects
+	// namedRoutinesID belongs to addStoredSettingNames.
+	namedRoutinesID uint64
+	// deferredEffects are those of the session's PREPARE and DECLARE commands.
+	deferredEffects sqltext.Effects
 	// reportedParameters is what the client has been told by ParameterStatus.
 	reportedParameters []pgwire.Parameter
 
-	// retriesProbe becomes needsProbe at the next statement, after a timeout or a cancel has failed the probe.
-	needsProbe, retriesProbe bool
-	// probe collects the rows of the running probe.
-	probe probeResult
-	// isPinnedForLife applies to the connection to the source.
-	isPinnedForLife bool
-	// version counts the probes.
-	version         uint64
-	routingSettings routingSettings
+	// awaitsLoginState applies during adoptLoginState.
+	awaitsLoginState bool
+	routingSettings  routingSettings
 	// hasBackslashEscapes and hasOtherEncoding are as in route.Environment.
 	hasBackslashEscapes, hasOtherEncoding bool
 
@@ -49,36 +51,27 @@ type sessionState struct {
 }
 
 func (s *sessionState) initialize(applicationName string) {
-	s.applicationName = applicationName
+	s.applicationName, s.settings = applicationName, noSettings
 	if applicationName != "" {
-		s.replay, s.replayCount = appendCommand(nil, formatApplicationNameCommand(applicationName)), 1
-	}
-}
-
-func (s *sessionState) pinForLife() { s.isPinnedForLife = true }
-
-func (s *sessionState) setSettings(settings []pgwire.Parameter, placeholders []string) {
-	s.version++
-	s.replay, s.replayCount, s.settingsHash = nil, len(settings), 0
-	if len(placeholders) > 0 {
-		s.replay = appendCall(s.replay, placeholderStatementName, strings.Join(placeholders, ","))
-		s.replayCount++
-	}
-	for _, setting := range settings {
-		s.replay = appendCall(s.replay, replayStatementName, setting.Name, setting.Value)
-		if setting.Name != "application_name" && setting.Name != "role" && !strings.Contains(setting.Name, ".") {
-			s.settingsHash += maphash.Comparable(hashSeed, setting)
+		s.settings = &settingSet{
+			settings: []setting{{builtinSetting, "application_name", applicationName}},
+			replay:   appendCommand(nil, formatApplicationNameCommand(applicationName)), replayCount: 1,
 		}
 	}
 }
 
+func (s *sessionState) joinSettingNames() string {
+	return strings.Join(s.customSettings.CustomSettings, ",")
+}
+
 // getSettingsHash returns a hash that matches no other while the settings are unknown, or if they do not
 // determine the result of a Parse.
-func (s *sessionState) getSettingsHash(statement *sqltext.Statement) uint64 {
-	if s.needsProbe || s.probe.isRunning || s.isPinnedForLife || statement.Flags&sqltext.MayNameCurrentTime != 0 {
+func (s *session) getSettingsHash(statement *sqltext.Statement) uint64 {
+	server := s.server
+	if server.needsProbe || server.isProbing || server.isPinnedForLife || statement.Flags&sqltext.MayNameCurrentTime != 0 {
 		return rand.Uint64()
 	}
-	return s.settingsHash
+	return s.state.settings.hash
 }
 
 // appendParameterChanges appends a ParameterStatus for each of parameters that the client does not have.
@@ -98,24 +91,72 @@ func (s *sessionState) appendParameterChanges(output []byte, parameters []pgwire
 	return output
 }
 
-func (s *session) addEffects(effects sqltext.Effects) {
-	state := &s.state
+// getEffects returns what a statement may do to the session. arguments is the end of its Bind, if it has one. The caller
+// must not change the result's lists.
+func (s *session) getEffects(statement *sqltext.Statement, arguments []byte) sqltext.Effects {
+	catalog := s.proxy.source.Catalog
+	own := catalog.GetEffects(statement)
+	if len(statement.SettingParameters) == 0 && own.Flags&sqltext.RunsDeferredCode == 0 {
+		return own
+	}
+	var effects sqltext.Effects
+	effects.Add(own)
+	for _, index := range statement.SettingParameters {
+		effects.Add(sqltext.GetSettingEffects(string(pgwire.FindBindParameter(arguments, index))))
+	}
+	if own.Flags&sqltext.RunsDeferredCode != 0 {
+		effects.Add(s.state.deferredEffects)
+	}
+	for _, name := range statement.ExecutedNames {
+		if executed := s.statements.named[name]; executed != nil {
+			effects.Add(catalog.GetEffects(executed.text))
+		}
+	}
+	return effects
+}
+
+// recordEffects precedes a statement on the session's server connection.
+func (s *session) recordEffects(statement *sqltext.Statement, arguments []byte) {
+	server, state, effects := s.server, &s.state, s.getEffects(statement, arguments)
+	if effects.Flags&sqltext.DefersCode != 0 {
+		deferred := effects
+		if deferred.Flags &= sqltext.DeferredFlags; deferred.Flags&sqltext.ChangesSettings != 0 {
+			deferred.Flags |= sqltext.MayChangeSession
+		}
+		state.deferredEffects.Add(deferred)
+	}
 	// Even SET LOCAL defines a custom setting for the rest of the session.
-	if state.customSettings.Add(sqltext.Effects{CustomSettings: effects.CustomSettings}) {
-		state.needsProbe = true
+	hasNewName := state.customSettings.Add(sqltext.Effects{CustomSettings: effects.CustomSettings})
+	if effects.Flags&(sqltext.RunsDynamicCode|sqltext.SetsUnlistedSetting) != 0 {
+		s.addStoredSettingNames()
 	}
-	flags := effects.Flags | state.customSettings.Flags
+	flags := effects.Flags
+	if flags&sqltext.ChangesSettings != 0 {
+		// The list of names may be full.
+		flags |= state.customSettings.Flags
+	}
 	s.recordSequenceUse(flags)
-	if flags&sqltext.PinsSession != 0 {
-		state.pinForLife()
+	s.recordBoundState(flags)
+	server.isPinnedForLife = server.isPinnedForLife || flags&sqltext.PinsSession != 0
+	server.hasSessionPlans = server.hasSessionPlans || flags&sqltext.CachesSessionValue != 0
+	if hasNewName || flags&sqltext.MayChangeSession != 0 {
+		s.requestProbe(server)
 	}
-	state.needsProbe = state.needsProbe || state.retriesProbe || flags&sqltext.MayChangeSession != 0
-	state.retriesProbe = false
+	server.probeFailure = nil
 	if flags&sqltext.ChangesLiteralSettings != 0 {
 		state.literalSettingsVersion++
 		state.hasChangedLiteralSettings = true
 	}
 	state.hasChangedCatalog = state.hasChangedCatalog || flags&sqltext.ChangesCatalog != 0
+}
+
+// addStoredSettingNames makes the probe ask for each custom setting that the database's code names. No query can list
+// the others.
+func (s *session) addStoredSettingNames() {
+	if routines := s.proxy.source.Catalog.GetRoutines(); s.state.namedRoutinesID != routines.GetID() {
+		s.state.namedRoutinesID = routines.GetID()
+		s.state.customSettings.Add(sqltext.Effects{CustomSettings: routines.SettingNames})
+	}
 }
 
 // finishTransaction runs before the client learns that a transaction has ended.
@@ -128,4 +169,9 @@ func (s *session) finishTransaction() {
 		// The DDL may belong to a later transaction of the pipeline.
 		s.state.hasChangedCatalog = s.server.requests.getLength() > 0
 	}
+}
+
+// cachesSessionValue takes a query of the router. A lookup runs the table's policies.
+func (s *session) cachesSessionValue(sql string) bool {
+	return s.proxy.source.Catalog.GetEffects(s.proxy.statements.Classify([]byte(sql))).Flags&sqltext.CachesSessionValue != 0
 }

@@ -160,7 +160,8 @@ func (s *session) chooseDestination(subject *subject) (destination, error) {
 		return d.chooseSource(plan)
 	case plan.Kind == route.Refused:
 		return destination{}, plan.Refusal
-	case plan.Kind != route.Keyed && plan.Kind != route.Lookup, subject.outlastsTransaction():
+	case plan.Kind != route.Keyed && plan.Kind != route.Lookup, subject.outlastsTransaction(),
+		!plan.Has(changesShard) && s.needsStateOfSource(subject):
 		return d.chooseTotal(plan)
 	}
 	if err := s.resolveKeys(subject); err != nil {

@@ -91,6 +91,8 @@ func (t *transaction) end() {
 	*t = transaction{id: t.id + 1, log: t.log[:0], savepoints: t.savepoints[:0]}
 }
 
+var transactionSettings = []string{"transaction", "transaction_isolation", "transaction_read_only", "transaction_deferrable"}
+
 // chain begins the next transaction with the characteristics of this one.
 func (t *transaction) chain() {
 	if t.isFailed && len(t.savepoints) == 0 {
@@ -98,7 +100,7 @@ func (t *transaction) chain() {
 		t.log, t.isolation = []logEntry{plainBegin}, route.UnspecifiedIsolation
 	}
 	log := slices.DeleteFunc(slices.Clone(t.log), func(entry logEntry) bool {
-		return entry.plan.Control != route.Begin && entry.plan.Name != "transaction"
+		return entry.plan.Control != route.Begin && !slices.Contains(transactionSettings, entry.plan.Name)
 	})
 	*t = transaction{id: t.id + 1, isExplicit: true, isolation: t.isolation, log: log}
 }

@@ -35,7 +35,7 @@ func (s *session) endTransaction(isCommit bool) error {
 		}
 		index := slices.IndexFunc(s.routing.parked, s.isPart)
 		if index < 0 {
-			s.state.needsProbe, s.discardsUntilSync = false, wasSkipping
+			s.discardsUntilSync = wasSkipping
 			return nil
 		}
 		s.activate(s.routing.parked[index])

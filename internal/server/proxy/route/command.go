@@ -75,7 +75,7 @@ func (a *analysis) planStatement(node ast.Node) {
 		}
 		a.planDDL(statement)
 	case *ast.CreateTableAsStmt:
-		a.addNewRelation(statement.Into.Rel)
+		a.addNewRelation()
 		if _, isExecute := statement.Query.(*ast.ExecuteStmt); isExecute {
 			a.addHidden("EXECUTE", opaqueReach)
 			a.chooseRoute()
@@ -245,7 +245,9 @@ func (a *analysis) checkDDLTarget(node ast.Node) (visitsChildren bool) {
 	var names []string
 	switch target := node.(type) {
 	case *ast.RangeVar:
-		a.checkTemporaryName(target)
+		if target.RelPersistence == 't' {
+			return true
+		}
 		names = []string{a.getName(target.SchemaName), a.getName(target.RelName)}
 	case *ast.NodeList:
 		// The name of a column, trigger or constraint follows that of its table.
@@ -270,15 +272,6 @@ func (a *analysis) isInGroup(schema, name string) bool {
 	})
 }
 
-// checkTemporaryName refuses a relation that would hide a table of the group, because the catalog lacks temporary ones.
-func (a *analysis) checkTemporaryName(name *ast.RangeVar) {
-	isTemporary := name.RelPersistence == 't' || name.SchemaName == "pg_temp"
-	if isTemporary && a.catalog.tables[a.getName(name.RelName)] != nil {
-		a.refuse(errTemporaryName)
-	}
-}
-
-func (a *analysis) addNewRelation(name *ast.RangeVar) {
-	a.checkTemporaryName(name)
+func (a *analysis) addNewRelation() {
 	a.plan.Flags |= NeedsSource | WritesSource
 }

@@ -174,6 +174,13 @@ func (a *analysis) compareRows(left, right ast.Node, visible *scope) *condition 
 	if isLeftRow != isRightRow || len(leftFields) != len(rightFields) {
 		return result
 	}
+	isNull := func(node ast.Node) bool {
+		constant, isConstant := removeParentheses(node).(*ast.A_Const)
+		return isConstant && constant.Isnull
+	}
+	if a.query.environment.TransformsNullEquals && (isNull(left) || isNull(right)) {
+		return result
+	}
 	for i := range leftFields {
 		result.addEquality(a.getOperand(leftFields[i], visible), a.getOperand(rightFields[i], visible))
 	}

@@ -200,6 +200,10 @@ func (p *Plan) StoresStartTime() bool { return p.Has(UsesStartTime) && p.Has(Wri
 type Environment struct {
 	// SearchPath is the value of search_path, and User replaces "$user" in it.
 	SearchPath, User string
+	// TemporaryNames has, one on each line, the session's temporary relations that have the name of a table of the group.
+	TemporaryNames string
+	// TransformsNullEquals means that transform_null_equals is on.
+	TransformsNullEquals bool
 	// HasBackslashEscapes means that standard_conforming_strings is off.
 	HasBackslashEscapes bool
 	// HasOtherEncoding means that client_encoding is not UTF8.

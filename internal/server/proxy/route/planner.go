@@ -83,6 +83,10 @@ func (p *Planner) findPlans(query *Query) []*Plan {
 	query.holes = append(query.firstHoles[:0], holes...)
 	key = append(append(key, 0, 0), query.environment.SearchPath...)
 	key = append(append(key, 0), query.environment.User...)
+	key = append(append(key, 0), query.environment.TemporaryNames...)
+	if query.environment.TransformsNullEquals {
+		key = append(key, 1)
+	}
 	if mayHaveOneEqualsZero(query.Text) {
 		key = append(key, 0)
 	}

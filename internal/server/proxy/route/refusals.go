@@ -24,8 +24,6 @@ var (
 		"Delete or lock the rows of each shard key separately."}
 	errForeignKey = &Refusal{"a foreign key cannot lead from an unsplit table to a co-located table",
 		"Leave out the constraint, or co-locate the table."}
-	errTemporaryName = &Refusal{"a temporary relation cannot have the name of a table of the group",
-		"Use another name."}
 )
 
 func newUnconfinedRefusal(table *Table, isInserted bool) *Refusal {

@@ -57,7 +57,7 @@ func (a *analysis) analyzeWith(with *ast.WithClause, outer *scope) *scope {
 
 func (a *analysis) analyzeSelect(statement *ast.SelectStmt, outer *scope) *relation {
 	if statement.IntoClause != nil {
-		a.addNewRelation(statement.IntoClause.Rel)
+		a.addNewRelation()
 	}
 	var result *relation
 	level := &scope{parent: outer}

@@ -113,7 +113,14 @@ func (a *analysis) findObject(kind ObjectKind, schema, name string) (found *Obje
 	if schema != "" {
 		return a.catalog.findObject(kind, []string{schema}, name)
 	}
-	return a.catalog.findObject(kind, a.schemas, name)
+	found, hidesGroup = a.catalog.findObject(kind, a.schemas, name)
+	// The temporary schema comes first, unless the path names it.
+	if names := a.query.environment.TemporaryNames; names != "" && found != nil && (kind == Relation || kind == Type) &&
+		slices.Contains(strings.Split(names, "\n"), name) &&
+		slices.Index(a.schemas, "pg_temp") < slices.Index(a.schemas, found.Schema) {
+		return nil, false
+	}
+	return found, hidesGroup
 }
 
 func (a *analysis) addCall(call *ast.FuncCall) {

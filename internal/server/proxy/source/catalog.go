@@ -21,25 +21,33 @@ const (
 	maxNameLength     = 63
 )
 
+// LoginTriggerName is the name by which a statement gets the effects of the login triggers.
+const LoginTriggerName = "login trigger"
+
 // implicitCalls has the dependencies by which a statement can run a routine that no name in it leads to.
-const implicitCalls = `pg_depend d WHERE refclassid = 'pg_proc'::regclass AND classid IN ('pg_operator'::regclass,
-	'pg_cast'::regclass, 'pg_constraint'::regclass, 'pg_class'::regclass, 'pg_trigger'::regclass)`
+const implicitCalls = `pg_depend d WHERE refclassid = 'pg_proc'::regclass AND (classid IN ('pg_operator'::regclass,
+	'pg_cast'::regclass) OR classid = 'pg_constraint'::regclass AND objid IN (SELECT oid FROM pg_constraint WHERE contypid <> 0))`
 
 // An OID of 16384 or more belongs to an object that initdb has not created.
 const fingerprintQuery = `SELECT coalesce(sum(hashtext(concat(version, ' ', object, ' ', relation))), 0) FROM (
 	SELECT xmin, oid, NULL::regclass FROM pg_proc WHERE oid >= 16384
 	UNION ALL SELECT xmin, oid, tgrelid FROM pg_trigger WHERE NOT tgisinternal
 	UNION ALL SELECT xmin, oid, ev_class FROM pg_rewrite WHERE oid >= 16384
+	UNION ALL SELECT xmin, oid, NULL FROM pg_event_trigger
 	UNION ALL SELECT xmin, oid, polrelid FROM pg_policy
 	UNION ALL SELECT xmin, oid, adrelid FROM pg_attrdef
-	UNION ALL SELECT xmin, oid, confrelid FROM pg_constraint WHERE contype = 'f'
-	UNION ALL SELECT xmin, objid, refobjid FROM ` + implicitCalls + ` AND classid <> 'pg_trigger'::regclass
+	UNION ALL SELECT xmin, oid, confrelid FROM pg_constraint WHERE contype IN ('c', 'f')
+	UNION ALL SELECT xmin, objid, refobjid FROM ` + implicitCalls + `
 	UNION ALL SELECT xmin, inhrelid, inhparent FROM pg_inherits) objects(version, object, relation)`
 
 // routineBody hides what the triggers of `prepare` set and execute. Their settings are local, and concern only the
 // connection that has written. Each later statement of a transaction would otherwise have to read pg_settings first.
 const routineBody = `CASE WHEN proname ~ '^tablesplit_(fill|correct)_' AND prosecdef AND prorettype = 'trigger'::regtype
-	THEN regexp_replace(prosrc, '\m(set_config|EXECUTE)\M', '', 'g') ELSE prosrc END`
+	THEN regexp_replace(prosrc, '\m(set_config|current_setting|EXECUTE)\M', '', 'g') ELSE prosrc END`
+
+// settingFunctions take the name of a setting, which a tree has as the bytes of a varlena.
+const settingFunctions = `'current_setting(text)'::regprocedure, 'current_setting(text, bool)'::regprocedure,
+	'set_config(text, text, bool)'::regprocedure`
 
 // The query deparses nothing, because that would wait for locks on tables. The body of an object that is stored parsed
 // is therefore only the relations and functions in its tree. A write to a view also writes to those relations.
@@ -52,7 +60,9 @@ const definitionsQuery = `WITH trees(name, tree, needs_write) AS (
 			WHERE c.oid >= 16384 AND relkind <> 'm'
 		UNION ALL SELECT relname, concat(polqual, polwithcheck), false
 			FROM pg_policy JOIN pg_class c ON c.oid = polrelid
-		UNION ALL SELECT relname, adbin::text, true FROM pg_attrdef JOIN pg_class c ON c.oid = adrelid)
+		UNION ALL SELECT relname, adbin::text, true FROM pg_attrdef JOIN pg_class c ON c.oid = adrelid
+		UNION ALL SELECT relname, conbin::text, true FROM pg_constraint JOIN pg_class c ON c.oid = conrelid
+			WHERE contype = 'c' AND c.oid >= 16384)
 	SELECT proname::text, ` + routineBody + `, false FROM pg_proc
 		WHERE oid >= 16384 AND probin IS NULL AND pronamespace IS DISTINCT FROM to_regnamespace($1)
 	UNION ALL SELECT DISTINCT name, coalesce(quote_ident(proname) || '()',
@@ -60,30 +70,41 @@ const definitionsQuery = `WITH trees(name, tree, needs_write) AS (
 			needs_write
 		FROM trees, regexp_matches(tree, ':(funcid|relid) ([0-9]+)', 'g') reference
 		LEFT JOIN pg_proc p ON reference[1] = 'funcid' AND p.oid = reference[2]::oid
-			AND proname <> 'nextval' AND pronamespace IS DISTINCT FROM to_regnamespace($1)
+			AND proname <> 'nextval' AND p.oid NOT IN (` + settingFunctions + `) AND pronamespace IS DISTINCT FROM to_regnamespace($1)
 		LEFT JOIN pg_class c ON reference[1] = 'relid' AND c.oid = reference[2]::oid
+	UNION ALL SELECT DISTINCT name, format('%I(%s, 0)', proname, (SELECT quote_literal(string_agg(chr(byte::int), '' ORDER BY n))
+			FROM string_to_table(call[2], ' ') WITH ORDINALITY bytes(byte, n) WHERE n > 4 AND byte <> '0')), needs_write
+		FROM trees, regexp_matches(tree, ':funcid ([0-9]+) [^{]*(?:\{CONST [^}]*\[ ([0-9 ]+) \])?', 'g') call
+		JOIN pg_proc p ON p.oid = call[1]::oid AND p.oid IN (` + settingFunctions + `)
+	UNION ALL SELECT name, 'current_user', needs_write FROM trees WHERE tree ~ '\{SQLVALUEFUNCTION |:relid '
 	UNION ALL SELECT relname, quote_ident(proname) || '()', true
 		FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid JOIN pg_proc p ON p.oid = tgfoid
 		WHERE NOT tgisinternal AND pronamespace IS DISTINCT FROM to_regnamespace($1)
+	UNION ALL SELECT '` + LoginTriggerName + `', quote_ident(proname) || '()', false
+		FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid WHERE evtevent = 'login'
 	UNION ALL SELECT parent.relname, 'UPDATE ' || quote_ident(child.relname), true
 		FROM (SELECT inhparent, inhrelid FROM pg_inherits
 			UNION SELECT confrelid, conrelid FROM pg_constraint WHERE confdeltype NOT IN ('a', 'r', ' ')
 				OR confupdtype NOT IN ('a', 'r', ' ')) cascades
 		JOIN pg_class parent ON parent.oid = inhparent JOIN pg_class child ON child.oid = inhrelid`
 
-const dynamicRoutines = `pg_proc p JOIN pg_language l ON l.oid = prolang
-	WHERE p.oid >= 16384 AND pronamespace IS DISTINCT FROM to_regnamespace($1)
-		AND (lanname NOT IN ('internal', 'sql', 'plpgsql') OR ` + routineBody + ` ~* 'execute|prepare')`
-
 // dynamicCodeQuery is true if any routine could run a PREPARE, however a statement reaches it.
-const dynamicCodeQuery = "SELECT EXISTS (SELECT FROM " + dynamicRoutines + ")"
+const dynamicCodeQuery = `SELECT EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+	WHERE p.oid >= 16384 AND pronamespace IS DISTINCT FROM to_regnamespace($1)
+		AND (lanname NOT IN ('internal', 'sql', 'plpgsql') OR ` + routineBody + ` ~* 'execute|prepare'))`
 
-// An immutable function in C is not opaque. Extensions have such overloads of max, replace and other common names.
+// statelessLibraries matches the libraries whose volatile functions are known to leave a session's state unchanged.
+const statelessLibraries = `/(autoinc|hstore|insert_username|moddatetime|pg_stat_statements|pgcrypto|postgis[^/]*|uuid-ossp)$`
+
+// Any other volatile function in C counts as dynamic SQL.
 const allDefinitionsQuery = "SELECT *, false FROM (" + definitionsQuery + `) definitions
 	UNION ALL SELECT '', quote_ident(proname) || '()', false, false FROM pg_proc p
 		WHERE p.oid >= 16384 AND (probin IS NULL OR provolatile = 'v') AND prorettype <> 'trigger'::regtype
 			AND pronamespace IS DISTINCT FROM to_regnamespace($1) AND p.oid IN (SELECT refobjid FROM ` + implicitCalls + `)
-	UNION ALL SELECT proname::text, '', false, true FROM ` + dynamicRoutines + " AND (lanname, provolatile) <> ('c', 'i')"
+	UNION ALL SELECT proname::text, quote_ident(proname) || '()', false, true FROM pg_proc
+		WHERE oid >= 16384 AND probin IS NULL AND provolatile = 'i'
+	UNION ALL SELECT proname::text, 'EXECUTE command', false, false FROM pg_proc
+		WHERE oid >= 16384 AND provolatile = 'v' AND probin !~ '` + statelessLibraries + "'"
 
 // Catalog keeps the effects of the database's functions, views and triggers on a session, and the planner's catalog.
 //
@@ -159,6 +180,9 @@ func (c *Catalog) Refresh(statement *sqltext.Statement) error {
 func (c *Catalog) GetEffects(statement *sqltext.Statement) sqltext.Effects {
 	return c.routines.Load().GetEffects(statement)
 }
+
+// GetRoutines returns what GetEffects uses. It returns another pointer after each change of a definition.
+func (c *Catalog) GetRoutines() *sqltext.Routines { return c.routines.Load() }
 
 // HasHadDynamicCode reports whether any check has found a routine that could run a PREPARE.
 func (c *Catalog) HasHadDynamicCode() bool { return c.hasHadDynamicCode.Load() }

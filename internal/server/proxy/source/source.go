@@ -129,17 +129,19 @@ func (s *Source) ReadConnectionLimit() (limit int, err error) {
 
 // Role is what decides whether a role can log in, and with which defaults.
 type Role struct {
-	// Version changes with the role's OID, password, expiry, right to connect and defaults. It is "" for no role.
+	// Version changes with the role's OID, password, expiry, right to connect, defaults and login triggers.
+	// It is "" for no role.
 	Version string
 	// Verifier is pg_authid.rolpassword, if CanReadVerifier and it has not expired.
 	Verifier        string
 	CanReadVerifier bool
-	// Settings has NAME=VALUE for each default of the role or the database that any role can set, the strongest last.
+	// Settings has NAME=VALUE for each default of the role or the database that the role can set itself, the strongest last.
 	Settings []string
 }
 
 const roleQuery = `SELECT concat_ws(' ', oid, rolcanlogin, rolsuper, rolvaliduntil < now(),
 		has_database_privilege(oid, current_database(), 'CONNECT'),
+		(SELECT string_agg(oid || evtenabled::text, '' ORDER BY oid) FROM pg_event_trigger WHERE evtevent = 'login'),
 		(SELECT string_agg(setconfig::text, '' ORDER BY setrole, setdatabase) FROM pg_db_role_setting
 			WHERE setrole IN (0, pg_roles.oid)
 				AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))))
@@ -148,8 +150,11 @@ const roleQuery = `SELECT concat_ws(' ', oid, rolcanlogin, rolsuper, rolvalidunt
 const roleSettingsQuery = `ARRAY(SELECT entry FROM pg_db_role_setting, unnest(setconfig) entry, split_part(entry, '=', 1) name
 	WHERE setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = $1::text))
 		AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-		AND name NOT IN ('default_tablespace', 'temp_tablespaces') AND (name = 'role' OR strpos(name, '.') > 0
-			OR lower(name) IN (SELECT lower(known.name) FROM pg_settings known WHERE context = 'user'))
+		AND name NOT IN ('default_tablespace', 'temp_tablespaces') AND coalesce(
+			(SELECT context = 'user' OR context = 'superuser' AND category !~ '^(Reporting|Statistics|Developer)|Shared'
+					AND known.name !~ '^lc_|\.' AND has_parameter_privilege((SELECT oid FROM pg_roles WHERE rolname = $1::text), known.name, 'SET')
+				FROM pg_settings known WHERE lower(known.name) = lower(split_part(entry, '=', 1))),
+			name = 'role' OR strpos(name, '.') > 0)
 	ORDER BY setrole, setdatabase)`
 
 const verifierQuery = `SELECT coalesce(rolpassword, '') FROM pg_authid

@@ -25,6 +25,7 @@ func ClassifyRoutine(body string) *Statement { return classify(body, 1) }
 func classify(text string, depth int) *Statement {
 	c := classifier{statement: &Statement{Text: text, Names: make([]string, 0, 8)}}
 	c.readCode(text, depth)
+	c.finishSetConfig(depth)
 	// Where a backslash ends a string depends on the session's settings and encoding.
 	if strings.Contains(text, `\`) {
 		c.statement.Flags |= MayUseTables
@@ -37,6 +38,8 @@ type classifier struct {
 	statement *Statement
 	// seenNames indexes a long Statement.Names and CalledNames.
 	seenNames map[seenName]bool
+	// localParameters is Statement.SettingParameters for the calls that change only their transaction.
+	localParameters []int
 }
 
 type seenName struct {
@@ -66,7 +69,11 @@ func (c *classifier) readCode(text string, depth int) {
 		switch {
 		case current.isName():
 			c.statement.Names = c.addName(c.statement.Names, seenName{name: current.text})
-			c.readName(previous, current.text, l)
+			c.readName(previous, current.text, l, depth)
+			if depth == 0 && command.isWord("select") && current.isWord("into") {
+				// The table can be temporary by search_path.
+				c.statement.Flags |= MayChangeSession
+			}
 		case current.isSymbol("(") && previous.isName():
 			c.statement.CalledNames = c.addName(c.statement.CalledNames, seenName{name: previous.text, isCalled: true})
 		case current.kind != stringLiteral:
@@ -133,8 +140,11 @@ func (c *classifier) readCommand(command token, l lexer, depth int) {
 		command.text = ""
 	}
 	switch command.text {
-	case "select", "begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release", "show":
+	case "select", "begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release":
 		flags = 0
+	case "show":
+		flags = 0
+		c.addReadSetting(readSettingName(l.readToken(), l))
 	case "set":
 		flags = 0
 		if l.rest != "" {
@@ -142,9 +152,11 @@ func (c *classifier) readCommand(command token, l lexer, depth int) {
 		}
 	case "reset":
 		name := l.readToken()
-		flags = MayChangeSession | GetSettingEffects(name.text).Flags&ChangesLiteralSettings
+		flags = MayChangeSession | ChangesSettings
 		if name.isWord("all") {
-			flags |= ChangesLiteralSettings
+			flags |= ChangesLiteralSettings | UsesUnlistedSetting
+		} else if setting := readSettingName(name, l); setting != "" {
+			c.addSetting(setting, false)
 		}
 	case "listen", "unlisten", "close":
 		flags = MayChangeSession
@@ -152,7 +164,11 @@ func (c *classifier) readCommand(command token, l lexer, depth int) {
 		flags = MayChangeSession | Deallocates
 		c.readDeallocate(command, l, depth)
 	case "prepare":
-		flags |= MayChangeSession
+		flags |= MayChangeSession | DefersCode
+	case "declare":
+		flags |= DefersCode
+	case "fetch", "move":
+		flags |= RunsDeferredCode
 	case "do":
 		c.statement.MayHideCommands = true
 	case "load":
@@ -186,14 +202,20 @@ func (c *classifier) readDeallocate(command token, l lexer, depth int) {
 }
 
 // readName takes a keyword or an identifier, and the lexer behind it.
-func (c *classifier) readName(previous token, name string, l lexer) {
+func (c *classifier) readName(previous token, name string, l lexer, depth int) {
 	switch name {
 	case "insert", "update", "delete", "merge", "truncate", "nextval", "setval", "call":
 		c.statement.Flags |= MayWrite
 	case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared",
 		"pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all", "pg_temp":
 		c.statement.Flags |= MayChangeSession
-	case "setseed", "dblink_connect", "dblink_connect_u":
+	case "setseed":
+		c.statement.Flags |= PinsSession | SetsSeed
+	case "random", "random_normal", "array_shuffle", "array_sample":
+		if l.readToken().isSymbol("(") {
+			c.statement.Flags |= UsesSeed
+		}
+	case "dblink_connect", "dblink_connect_u":
 		c.statement.Flags |= PinsSession
 	case "currval", "lastval":
 		c.statement.Flags |= ReadsSequenceState
@@ -202,11 +224,61 @@ func (c *classifier) readName(previous token, name string, l lexer) {
 			name == "pg_settings" && c.statement.Flags&MayWrite != 0 {
 			c.statement.Flags |= MayChangeSession
 		}
-	case "execute":
-		if executed := l.readToken(); executed.isName() {
-			c.statement.ExecutedNames = append(c.statement.ExecutedNames, executed.text)
+		if name == "pg_settings" && c.statement.Flags&MayWrite != 0 {
+			c.statement.Flags |= ChangesSettings
 		}
+	case "execute":
+		c.readExecute(l, depth)
 	case "set_config":
 		c.readSetConfig(l)
+	case "current_setting":
+		if name, isCall := readFirstArgument(l); isCall && name.kind == stringLiteral {
+			c.addReadSetting(name.text)
+		} else if isCall {
+			c.addReadSetting("")
+		}
+	default:
+		if depth > 0 && dependsOnSession(name) {
+			c.statement.Flags |= DependsOnSession
+		}
 	}
+}
+
+// dependsOnSession takes a name in a routine. A FROM can read a table, whose rows depend on the role.
+func dependsOnSession(name string) bool {
+	return name == "from" || name == "user" || name == "table" || strings.HasSuffix(name, "_user") ||
+		slices.ContainsFunc([]string{"current_", "has_", "pg_", "inet_client"}, func(prefix string) bool {
+			return strings.HasPrefix(name, prefix) && name != "pg_catalog"
+		})
+}
+
+// readExecute takes the lexer behind an EXECUTE.
+func (c *classifier) readExecute(l lexer, depth int) {
+	operand := l.readToken()
+	if operand.isName() {
+		c.statement.ExecutedNames = append(c.statement.ExecutedNames, operand.text)
+		c.statement.Flags |= RunsDeferredCode
+	}
+	if operand.isWord("format") && l.readToken().isSymbol("(") {
+		operand = l.readToken()
+	}
+	if depth > 0 && (operand.kind != stringLiteral || hidesCommand(operand.text)) {
+		c.statement.Flags |= dynamicFlags
+	}
+}
+
+// hidesCommand takes the literal with which dynamic SQL begins, and reports whether that leaves its effects open.
+func hidesCommand(literal string) bool {
+	l := lexer{rest: literal}
+	first := l.readToken()
+	if first.kind != word || l.rest == "" {
+		return true
+	}
+	// format can complete the name of a function.
+	for previous, current := first, l.readToken(); current.kind != endOfText; previous, current = current, l.readToken() {
+		if previous.isSymbol("%") && current.isName() && strings.HasPrefix(l.rest, "(") && first.isWord("select") {
+			return true
+		}
+	}
+	return false
 }

@@ -9,31 +9,54 @@ import (
 )
 
 func TestClassify(t *testing.T) {
-	const reads, changes = MayUseTables, MayChangeSession
+	const reads, changes, sets = MayUseTables, MayChangeSession, MayChangeSession | ChangesSettings
+	const setsUnlisted = sets | SetsUnlistedSetting | PinsSession | ChangesLiteralSettings
+	names := []string{"a.b"}
 	for text, expected := range map[string]Effects{
-		"": {}, "select 1, 'a';": {}, "BEGIN; SAVEPOINT a; SHOW ALL; COMMIT": {}, "SET LOCAL work_mem = 1": {}, "SET LOCAL a.b = 1": {0, []string{"a.b"}}, "-- TABLE t": {},
+		"": {}, "select 1, 'a';": {}, "BEGIN; SAVEPOINT a; SHOW ALL; COMMIT": {Flags: DependsOnSession}, "-- TABLE t": {},
+		"SET LOCAL work_mem = 1": {Flags: ChangesSettings}, "SET LOCAL a.b = 1": {Flags: ChangesSettings, CustomSettings: names},
 		"SET TRANSACTION READ ONLY": {}, "/* /* */ SET a = 1 */": {}, "SELECT $a$; SET a = 1 $$ $a$": {},
 		"SELECT f()": {Flags: reads}, "(TABLE t)": {Flags: reads}, "SELECT 1; TABLE t": {Flags: reads},
 		`SELECT '\'', a FROM t --'`:                            {Flags: reads},
 		`SELECT E'\'; SET a = 1'`:                              {Flags: reads},
 		"SELECT temp FROM t":                                   {Flags: reads},
 		"UPDATE t SET a.b = 1":                                 {Flags: reads | MayWrite},
-		"SELECT set_config('a.b', f(x, y), true)":              {reads, []string{"a.b"}},
+		"SELECT set_config('a.b', f(x, y), true)":              {Flags: reads | ChangesSettings, CustomSettings: names},
 		"SELECT pg_advisory_xact_lock(1)":                      {Flags: reads},
-		"sEt Time Zone 1":                                      {Flags: changes | ChangesLiteralSettings},
-		`SET SESSION "App".tenant TO 1`:                        {changes, []string{"app.tenant"}},
-		"SET local.name = 1":                                   {changes, []string{"local.name"}},
-		"SELECT pg_catalog.set_config('a.b'::text,1,$1)":       {reads | changes, []string{"a.b"}},
-		"SELECT set_config('a.' || name, '1', false)":          {Flags: reads | PinsSession},
+		"sEt Time Zone 1":                                      {Flags: sets | ChangesLiteralSettings},
+		`SET SESSION "App".tenant TO 1`:                        {Flags: sets, CustomSettings: []string{"app.tenant"}},
+		"SET local.name = 1":                                   {Flags: sets, CustomSettings: []string{"local.name"}},
+		"SELECT pg_catalog.set_config('a.b'::text,1,$1)":       {Flags: reads | sets, CustomSettings: names},
+		"SELECT set_config('a.' || name, '1', false)":          {Flags: reads | setsUnlisted},
+		"SELECT set_config('a.' || name, '1', true)":           {Flags: reads | setsUnlisted&^(changes|PinsSession)},
 		"SELECT 1 INTO TEMP t":                                 {Flags: reads | changes},
-		"UPDATE pg_catalog.pg_settings SET setting = 1":        {Flags: reads | changes | MayWrite},
-		"DO $$BEGIN IF a THEN SET a.b = 1; END IF; END$$":      {reads | changes, []string{"a.b"}},
-		"DO 'BEGIN EXECUTE ''SET '' || name; END'":             {Flags: reads | PinsSession},
+		"SELECT 1 INTO t":                                      {Flags: reads | changes},
+		"UPDATE pg_catalog.pg_settings SET setting = 1":        {Flags: reads | sets | MayWrite},
+		"DO $$BEGIN IF a THEN SET a.b = 1; END IF; END$$":      {Flags: reads | sets, CustomSettings: names},
+		"DO 'BEGIN EXECUTE ''SET '' || name; END'":             {Flags: reads | setsUnlisted},
 		"DO $$BEGIN RAISE 'Set %', 'load'; END$$":              {Flags: reads},
 		"DO $$BEGIN EXECUTE 'UPDATE t' || ' SET ' || a; END$$": {Flags: reads | MayWrite},
+		"DO $$BEGIN EXECUTE command; END$$":                    {Flags: reads | dynamicFlags | RunsDeferredCode},
+		"SELECT current_setting('A.b', true)":                  {Flags: reads | DependsOnSession, ReadSettings: names},
+		"SELECT current_setting('a.' || name)":                 {Flags: reads | DependsOnSession | UsesUnlistedSetting},
+		"SELECT setseed(0), random()":                          {Flags: reads | PinsSession | SetsSeed | UsesSeed},
 	} {
-		if actual := Classify(text).Effects; actual.Flags != expected.Flags || !slices.Equal(actual.CustomSettings, expected.CustomSettings) {
+		if actual := Classify(text).Effects; actual.Flags != expected.Flags || !slices.Equal(actual.CustomSettings, expected.CustomSettings) ||
+			!slices.Equal(actual.ReadSettings, expected.ReadSettings) {
 			t.Errorf("%s has the effects %v, expected %v", text, actual, expected)
+		}
+	}
+}
+
+func TestOnlyCallsWithConstantArgumentsAreConstant(t *testing.T) {
+	for text, expected := range map[string]bool{
+		"SELECT set_config('role', $1, true), pg_catalog.set_config($2, 'a'::text, false) AS random": true,
+		"SELECT set_config('a.b', now()::text, true)":                                                false, "SELECT set_config('a.b', 'now'::timestamp::text, true)": false,
+		"SELECT set_config('a.b', current_user, true)": false, "SELECT set_config('a.b', CAST('now' AS date), true)": false,
+		"SELECT set_config('a.b', 'c', true) FROM t": false, "SELECT set_config('a.' || 'b', 'c', true)": false,
+	} {
+		if Classify(text).IsConstant != expected {
+			t.Errorf("%s has IsConstant = %v", text, !expected)
 		}
 	}
 }

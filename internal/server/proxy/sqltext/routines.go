@@ -7,16 +7,20 @@ import (
 
 // sessionFlags are the flags that a statement gets from the code that it runs.
 const sessionFlags = MayChangeSession | PinsSession | ReadsSequenceState | MayWrite | ChangesLiteralSettings |
-	RunsOpaqueCode
+	implicitFlags
+
+// implicitFlags are the flags that each statement on tables gets from the definitions without a name.
+const implicitFlags = MayChangeSession | ChangesSettings | RunsDynamicCode | SetsUnlistedSetting | UsesUnlistedSetting |
+	SetsSeed | UsesSeed | DependsOnSession | CachesSessionValue
 
 // Definition is code in the database that a statement runs by mentioning Name. If Name is empty, any statement may run
-// it, as through an operator or a constraint.
+// it, as through an operator or a cast.
 type Definition struct {
 	Name, Body string
 	// NeedsWrite marks a trigger, a default or a rule, which a read of the table does not run.
 	NeedsWrite bool
-	// IsOpaque marks a routine in another language than SQL and PL/pgSQL, or with dynamic SQL.
-	IsOpaque bool
+	// IsImmutable marks a function that is declared so.
+	IsImmutable bool
 }
 
 type routineKey struct {
@@ -30,6 +34,10 @@ type Routines struct {
 	// id lets a cached Statement name its Routines without retaining them.
 	id      uint64
 	effects map[routineKey]Effects
+	// SettingNames has the custom settings that the definitions set or read.
+	SettingNames []string
+	// MayCacheSessionValue means that some definition has CachesSessionValue.
+	MayCacheSessionValue bool
 }
 
 // NewRoutines computes the effects of each definition and of all that it mentions.
@@ -38,7 +46,10 @@ func NewRoutines(definitions []Definition) *Routines {
 	bodies := make([]*Statement, len(definitions))
 	for i, definition := range definitions {
 		bodies[i] = ClassifyRoutine(definition.Body)
+		routines.SettingNames = append(append(routines.SettingNames, bodies[i].CustomSettings...), bodies[i].ReadSettings...)
 	}
+	slices.Sort(routines.SettingNames)
+	routines.SettingNames = slices.Compact(routines.SettingNames)
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for i, definition := range definitions {
@@ -47,15 +58,8 @@ func NewRoutines(definitions []Definition) *Routines {
 			if definition.NeedsWrite {
 				added.Flags &^= MayWrite // The statement has that flag already.
 			}
-			if definition.IsOpaque {
-				added.Flags |= RunsOpaqueCode
-			}
-			if len(bodies[i].SettingParameters) > 0 {
-				added.Flags |= PinsSession
-			}
-			// EXECUTE of a variable can run any command.
-			if slices.ContainsFunc(bodies[i].ExecutedNames, func(name string) bool { return name != "format" }) {
-				added.Flags |= MayChangeSession | ChangesLiteralSettings
+			if definition.IsImmutable && added.Flags&DependsOnSession != 0 {
+				added.Flags, routines.MayCacheSessionValue = added.Flags|CachesSessionValue, true
 			}
 			key := routineKey{name: definition.Name, needsWrite: definition.NeedsWrite}
 			effects := routines.effects[key]
@@ -66,6 +70,9 @@ func NewRoutines(definitions []Definition) *Routines {
 	}
 	return routines
 }
+
+// GetID returns a number that identifies r.
+func (r *Routines) GetID() uint64 { return r.id }
 
 type reachedEffects struct {
 	routinesID uint64
@@ -81,9 +88,9 @@ func (r *Routines) GetEffects(statement *Statement) Effects {
 	reached := statement.reached.Load()
 	if reached == nil || reached.routinesID != r.id {
 		reached = &reachedEffects{r.id, r.computeEffects(statement)}
-		const mayLeaveState = MayChangeSession | PinsSession | RunsOpaqueCode
-		if r.effects[routineKey{}].Flags&mayLeaveState != 0 {
-			reached.Flags |= RunsOpaqueCode
+		if implicit := r.effects[routineKey{}]; statement.Flags&MayUseTables != 0 {
+			implicit.Flags &= implicitFlags
+			reached.Add(implicit)
 		}
 		statement.reached.Store(reached)
 	}

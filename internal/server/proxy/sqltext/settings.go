@@ -27,66 +27,142 @@ func (c *classifier) readSet(l lexer) {
 	case isLocal, part.isWord("session"):
 		part = l.readToken()
 	}
+	c.addSetting(readSettingName(part, l), isLocal)
+}
+
+// readSettingName takes the first part of a name, and the lexer behind it. It returns "" if dynamic SQL computes it.
+func readSettingName(part token, l lexer) string {
 	var name strings.Builder
-	for part.isName() {
+	for ; part.isName(); part = l.readToken() {
 		name.WriteString(part.text)
+		if strings.HasPrefix(l.rest, "%") {
+			break
+		}
 		if !l.readToken().isSymbol(".") {
-			c.addSetting(name.String(), isLocal)
-			return
+			return name.String()
 		}
 		name.WriteByte('.')
-		part = l.readToken()
 	}
-	// Dynamic SQL computes the name.
-	c.addSetting("", isLocal)
+	return ""
+}
+
+// addReadSetting takes "" for a name that is unknown.
+func (c *classifier) addReadSetting(name string) {
+	written := GetSettingEffects(name)
+	read := Effects{Flags: DependsOnSession, ReadSettings: written.CustomSettings}
+	if written.Flags&SetsUnlistedSetting != 0 {
+		read.Flags |= UsesUnlistedSetting
+	}
+	c.statement.Add(read)
 }
 
 // addSetting takes "" for a name that is unknown.
 func (c *classifier) addSetting(name string, isLocal bool) {
 	effects := GetSettingEffects(name)
-	if isLocal {
-		effects.Flags &= ChangesLiteralSettings
+	if isLocal && effects.Flags&SetsSeed == 0 {
+		effects.Flags &^= MayChangeSession | PinsSession
 	}
 	c.statement.Add(effects)
 }
 
+const unlistedSessionFlags = SetsUnlistedSetting | PinsSession | MayChangeSession | ChangesSettings
+
 // GetSettingEffects returns the effects of changing a setting for the session.
 func GetSettingEffects(name string) Effects {
+	const flags = MayChangeSession | ChangesSettings
 	name = foldCase(name)
 	isUnusual := func(character rune) bool { return character <= ' ' || character > '~' || character == ',' }
 	switch {
-	case name == "" || name == "seed" || len(name) > maxListLength || strings.ContainsFunc(name, isUnusual):
-		return Effects{Flags: PinsSession}
+	case name == "" || len(name) > maxListLength || strings.ContainsFunc(name, isUnusual):
+		return Effects{Flags: unlistedSessionFlags | ChangesLiteralSettings}
+	case name == "seed":
+		return Effects{Flags: PinsSession | SetsSeed}
 	case strings.Contains(name, "."):
-		return Effects{Flags: MayChangeSession, CustomSettings: []string{strings.Clone(name)}}
+		return Effects{Flags: flags, CustomSettings: []string{strings.Clone(name)}}
 	case slices.Contains(LiteralSettings, name) || slices.Contains(literalSettingKeywords, name):
-		return Effects{Flags: MayChangeSession | ChangesLiteralSettings}
+		return Effects{Flags: flags | ChangesLiteralSettings}
 	default:
-		return Effects{Flags: MayChangeSession}
+		return Effects{Flags: flags}
 	}
+}
+
+// readFirstArgument takes the lexer before a call's arguments. It returns no token unless the argument is a single
+// one, with or without a cast.
+func readFirstArgument(l lexer) (argument token, isCall bool) {
+	if !l.readToken().isSymbol("(") {
+		return token{}, false
+	}
+	argument, next := l.readToken(), l.readToken()
+	if next.isSymbol(":") && l.readToken().isSymbol(":") && l.readToken().isName() {
+		next = l.readToken()
+	}
+	if !next.isSymbol(",") && !next.isSymbol(")") {
+		return token{}, true
+	}
+	return argument, true
 }
 
 // readSetConfig takes the lexer before the arguments.
 func (c *classifier) readSetConfig(l lexer) {
-	if !l.readToken().isSymbol("(") {
+	name, isCall := readFirstArgument(l)
+	if !isCall {
 		return
 	}
-	isLocal := isLocalSetConfig(l)
-	name, next := l.readToken(), l.readToken()
-	if next.isSymbol(":") && l.readToken().isSymbol(":") && l.readToken().isName() {
-		next = l.readToken()
+	l.readToken()
+	isLocal, parameters := isLocalSetConfig(l), &c.statement.SettingParameters
+	if isLocal {
+		parameters = &c.localParameters
 	}
-	parameterNumber, _ := strconv.Atoi(name.text) // 0 is out of range.
 	switch {
-	case next.isSymbol(",") && name.kind == stringLiteral:
+	case name.kind == stringLiteral:
 		c.addSetting(name.text, isLocal)
-	case isLocal:
-		c.statement.Flags |= ChangesLiteralSettings
-	case next.isSymbol(",") && name.kind == parameter && len(c.statement.SettingParameters) < maxListLength:
-		c.statement.SettingParameters = append(c.statement.SettingParameters, parameterNumber-1)
+	case name.kind == parameter && len(*parameters) < maxListLength:
+		parameterNumber, _ := strconv.Atoi(name.text) // 0 is out of range.
+		*parameters = append(*parameters, parameterNumber-1)
+		c.statement.Flags |= ChangesSettings | ChangesLiteralSettings
 	default:
-		c.statement.Flags |= PinsSession
+		c.addSetting("", isLocal)
 	}
+}
+
+// finishSetConfig follows the last token of the text.
+func (c *classifier) finishSetConfig(depth int) {
+	statement := c.statement
+	statement.IsConstant = statement.Flags&(ChangesSettings|SetsUnlistedSetting|SetsSeed) == ChangesSettings &&
+		isConstantSelect(statement.Text)
+	switch {
+	case depth > 0 && len(statement.SettingParameters) > 0:
+		c.addSetting("", false)
+	case depth > 0 && len(c.localParameters) > 0:
+		c.addSetting("", true)
+	case !statement.IsConstant:
+		// The names of a constant call are not needed, because another connection runs the call itself.
+		statement.SettingParameters = append(statement.SettingParameters, c.localParameters...)
+	}
+}
+
+var constantWords = []string{
+	"select", "pg_catalog", "set_config", "true", "false", "null", "text", "varchar", "bool", "boolean", "cast",
+}
+
+// isConstantSelect reports whether text has no other names than constantWords and the aliases of its columns.
+func isConstantSelect(text string) bool {
+	l := lexer{rest: text}
+	for current, depth := l.readToken(), 0; current.kind != endOfText; current = l.readToken() {
+		switch {
+		case current.isSymbol("("):
+			depth++
+		case current.isSymbol(")"):
+			depth--
+		case current.isWord("as"):
+			if depth == 0 {
+				l.readToken()
+			}
+		case current.isName() && !slices.Contains(constantWords, current.text):
+			return false
+		}
+	}
+	return true
 }
 
 // isLocalSetConfig reports whether the last of the arguments is the constant true. It reads a bounded number of bytes,

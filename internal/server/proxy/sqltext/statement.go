@@ -7,7 +7,7 @@ import (
 )
 
 // Flags are the properties of a text that the proxy acts on.
-type Flags uint16
+type Flags uint32
 
 const (
 	// MayUseTables is set unless the text certainly reads and writes no table.
@@ -32,32 +32,63 @@ const (
 	ChangesLiteralSettings
 	// Revokes means that the text has a REVOKE.
 	Revokes
-	// RunsOpaqueCode means that the text can reach a Definition with IsOpaque, so its other flags may be incomplete.
-	RunsOpaqueCode
+	// ChangesSettings means that the text can change a setting, if only for its transaction.
+	ChangesSettings
+	// RunsDynamicCode means that the text can run a command that no text shows. It comes with dynamicFlags.
+	RunsDynamicCode
+	// SetsUnlistedSetting means that the text can set a name that CustomSettings lacks. With PinsSession the value can
+	// outlast the transaction.
+	SetsUnlistedSetting
+	// UsesUnlistedSetting means that the text can read or reset a name that ReadSettings lacks.
+	UsesUnlistedSetting
+	// SetsSeed means that the text can call setseed, and UsesSeed that it can call a function such as random.
+	SetsSeed
+	UsesSeed
+	// DependsOnSession means that the text's result can differ between two sessions.
+	DependsOnSession
+	// CachesSessionValue means that the text can reach an immutable function with DependsOnSession. The server
+	// evaluates that once, and keeps the result in a plan.
+	CachesSessionValue
+	// DefersCode means that the text has a PREPARE or a DECLARE, and RunsDeferredCode an EXECUTE, a FETCH or a MOVE.
+	DefersCode
+	RunsDeferredCode
 )
+
+// DeferredFlags are the flags that an EXECUTE or a FETCH can have from its PREPARE or DECLARE.
+const DeferredFlags = ChangesSettings | ChangesLiteralSettings | RunsDynamicCode | SetsUnlistedSetting | UsesUnlistedSetting |
+	UsesSeed | CachesSessionValue
+
+const dynamicFlags = RunsDynamicCode | MayChangeSession | ChangesSettings | ChangesLiteralSettings | DependsOnSession
 
 // Effects is what running a text may do to its session.
 type Effects struct {
 	Flags Flags
 	// CustomSettings has the names with a dot that the text may set. pg_settings does not list those.
 	CustomSettings []string
+	// ReadSettings has the names with a dot that the text may read.
+	ReadSettings []string
 }
 
 // Add merges other into e, and reports whether e changed.
 func (e *Effects) Add(other Effects) (hasChanged bool) {
-	hasChanged = other.Flags&^e.Flags != 0
+	flags, nameCount := e.Flags, len(e.CustomSettings)+len(e.ReadSettings)
 	e.Flags |= other.Flags
-	for _, name := range other.CustomSettings {
-		if len(e.CustomSettings) >= maxListLength {
-			hasChanged = hasChanged || e.Flags&PinsSession == 0
-			e.Flags |= PinsSession
-			break
-		}
-		if !slices.Contains(e.CustomSettings, name) {
-			e.CustomSettings, hasChanged = append(e.CustomSettings, name), true
+	e.addNames(&e.CustomSettings, other.CustomSettings, unlistedSessionFlags)
+	e.addNames(&e.ReadSettings, other.ReadSettings, UsesUnlistedSetting)
+	return e.Flags != flags || len(e.CustomSettings)+len(e.ReadSettings) > nameCount
+}
+
+// addNames sets overflowFlags if list has no room for one of names.
+func (e *Effects) addNames(list *[]string, names []string, overflowFlags Flags) {
+	for _, name := range names {
+		switch {
+		case slices.Contains(*list, name):
+		case len(*list) < maxListLength:
+			*list = append(*list, name)
+		default:
+			e.Flags |= overflowFlags
 		}
 	}
-	return hasChanged
 }
 
 // Statement is the classification of a Query's or a Parse's text, which can have several commands. It is immutable.
@@ -68,6 +99,8 @@ type Statement struct {
 	ResolvesLiterals bool
 	// MayHideCommands means that the text has a DO block, or a backslash that the lexer may have misread.
 	MayHideCommands bool
+	// IsConstant means that the text calls only set_config, with literals and parameters as its arguments.
+	IsConstant bool
 	// ApplicationNameResets has the commands that give application_name its default.
 	ApplicationNameResets []CommandEnd
 	// Names has the keywords and identifiers, and CalledNames those that a parenthesis follows.
@@ -84,7 +117,7 @@ type Statement struct {
 // getSize estimates the bytes that the Statement keeps allocated.
 func (s *Statement) getSize() int {
 	const fixedSize, entrySize = 256, 24
-	entryCount := cap(s.Names) + cap(s.CalledNames) + cap(s.CustomSettings) + cap(s.SettingParameters) +
+	entryCount := cap(s.Names) + cap(s.CalledNames) + cap(s.CustomSettings) + cap(s.ReadSettings) + cap(s.SettingParameters) +
 		cap(s.ExecutedNames) + cap(s.DeallocatedNames) + cap(s.ApplicationNameResets)
 	// A name in upper case is a copy.
 	return fixedSize + 2*len(s.Text) + entrySize*entryCount

@@ -62,6 +62,9 @@ type Connection struct {
 	CanCleanSelectively bool
 	// CanReadSettings is false unless every role may call current_setting.
 	CanReadSettings bool
+	// HasLoginTrigger means that the backend may have had state before its first statement.
+	HasLoginTrigger bool
+	Defaults        []Default
 }
 
 func (c *Connection) logIn(login Login, needsBinding bool) error {
@@ -97,6 +100,9 @@ func (c *Connection) logIn(login Login, needsBinding bool) error {
 			if err := c.readPrivileges(login.ShownSettings); err != nil {
 				return err
 			}
+			if err := c.readDefaults(); err != nil {
+				return err
+			}
 			return c.warmUp(login.WarmUpQuery)
 		}
 	}
@@ -106,19 +112,17 @@ func (c *Connection) warmUp(query string) (result error) {
 	if query == "" || !c.CanCleanSelectively {
 		return nil
 	}
-	if _, err := c.Write(pgwire.AppendEncoded(nil, &pgproto3.Query{String: query})); err != nil {
+	if err := c.runQuery(query, func(*pgwire.Fields) { result = errNotReady }); pgwire.GetCode(err) == "" && err != nil {
 		return err
 	}
-	for {
-		switch messageType, _, err := pgwire.ReadLoginMessage(c); {
-		case err != nil:
-			return err
-		case messageType == pgwire.DataRow:
-			result = errNotReady
-		case messageType == pgwire.ReadyForQuery:
-			return result
-		}
-	}
+	return result
+}
+
+// Terminate closes the connection.
+func (c *Connection) Terminate() {
+	// If these fail, the connection has ended anyway.
+	_, _ = c.Write(pgwire.AppendHeader(nil, pgwire.Terminate, 0))
+	_ = c.Close()
 }
 
 const privilegesQuery = `SELECT system_user IS NULL,
@@ -127,35 +131,22 @@ const privilegesQuery = `SELECT system_user IS NULL,
 		THEN pg_catalog.has_language_privilege('plpgsql', 'USAGE')
 			AND pg_catalog.has_function_privilege('pg_catalog.pg_prepared_statement()', 'EXECUTE')
 			AND pg_catalog.has_function_privilege('pg_catalog.setseed(float8)', 'EXECUTE') END,
-	pg_catalog.has_function_privilege('public', 'pg_catalog.current_setting(text)', 'EXECUTE')`
+	pg_catalog.has_function_privilege('public', 'pg_catalog.current_setting(text)', 'EXECUTE'),
+	EXISTS (SELECT FROM pg_catalog.pg_event_trigger WHERE evtevent = 'login' AND evtenabled <> 'D')`
 
 // readPrivileges sets IsTrusted and the role's privileges. Like trust, peer and ident ask for no password.
 func (c *Connection) readPrivileges(settingNames []string) error {
-	query := &pgproto3.Query{String: strings.Join(append([]string{privilegesQuery}, settingNames...), "; SHOW ")}
-	if _, err := c.Write(pgwire.AppendEncoded(nil, query)); err != nil {
-		return err
-	}
-	for {
-		messageType, body, err := pgwire.ReadLoginMessage(c)
-		if err != nil {
-			return err
+	query := resetCommands + strings.Join(append([]string{privilegesQuery}, settingNames...), "; SHOW ") + "; ROLLBACK"
+	return c.runQuery(query, func(fields *pgwire.Fields) {
+		if fields.ReadCount() == 1 && len(c.Settings) < len(settingNames) {
+			name := settingNames[len(c.Settings)]
+			c.Settings = append(c.Settings, pgwire.Parameter{Name: name, Value: string(fields.ReadValue())})
+			return
 		}
-		switch messageType {
-		case pgwire.ErrorResponse:
-			return pgwire.DecodeError(body)
-		case pgwire.DataRow:
-			fields := pgwire.Fields{Rest: body}
-			if fields.ReadCount() == 1 && len(c.Settings) < len(settingNames) {
-				name := settingNames[len(c.Settings)]
-				c.Settings = append(c.Settings, pgwire.Parameter{Name: name, Value: string(fields.ReadValue())})
-				continue
-			}
-			c.IsTrusted, c.CanUnlock = string(fields.ReadValue()) == "t", string(fields.ReadValue()) == "t"
-			c.CanCleanSelectively, c.CanReadSettings = string(fields.ReadValue()) == "t", string(fields.ReadValue()) == "t"
-		case pgwire.ReadyForQuery:
-			return nil
+		for _, flag := range []*bool{&c.IsTrusted, &c.CanUnlock, &c.CanCleanSelectively, &c.CanReadSettings, &c.HasLoginTrigger} {
+			*flag = string(fields.ReadValue()) == "t"
 		}
-	}
+	})
 }
 
 // RecordParameter applies the body of a ParameterStatus to Parameters.

@@ -1,0 +1,126 @@
+package proxy
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+)
+
+const (
+	readA, readB     = stateColumns + "count(*) FROM shipments WHERE account_id = {a}", stateColumns + "count(*) FROM shipments WHERE account_id = {b}"
+	readAll          = stateColumns + "count(*) FROM shipments"
+	updateB          = "UPDATE accounts SET balance = balance + 1 WHERE id = {b}"
+	deleteA, countA  = "DELETE FROM shipments WHERE account_id = {a}", "SELECT count(*) FROM public.shipments WHERE account_id = {a}"
+	becomeTenantA    = "SET ROLE tenant; SET app.account = '{a}'"
+	setAccountOnB    = "SELECT set_config('app.account', id::text, false) FROM accounts WHERE id = {b}"
+	createShadow     = "CREATE TEMP TABLE shipments AS TABLE public.shipments"
+	readRandomOrderA = "SELECT id FROM shipments WHERE account_id = {a} AND id = {a} AND random() < 2 UNION ALL SELECT (random() * 1e9)::int"
+)
+
+// Each case is the statements of one session, which then reads from each side.
+var stateCases = map[string][]string{
+	"a chained transaction": {"BEGIN", "SET ROLE tenant", "SET app.account = '{b}'", updateB, "COMMIT AND CHAIN", updateB, readA, "ROLLBACK"},
+	"a chained transaction with a routine": {
+		"BEGIN", "SELECT enter_tenant('{b}', false)", "COMMIT AND CHAIN", "SAVEPOINT p", readA, "ROLLBACK TO p", readB, "COMMIT",
+	},
+	"a chained transaction that only reads": {"BEGIN", "SET LOCAL transaction_read_only = on", "COMMIT AND CHAIN", updateB, "ROLLBACK"},
+	"two transactions in one text":          {"BEGIN; " + becomeTenantA + "; COMMIT; BEGIN; " + updateB, readA, "COMMIT"},
+	"a computed name":                       {becomeTenantA, "SELECT set_context('account', '{b}')", "UPDATE shipments SET weight = 1 WHERE account_id = {a}"},
+	"a computed name for the transaction":   {becomeTenantA, "BEGIN", "SELECT set_local_context('account', '{b}')", readA, readB, "COMMIT"},
+	"a computed name that no code reads": {
+		"SELECT set_context('other', 'x')", "SELECT current_setting('app.other') FROM accounts WHERE id = {a}", updateB,
+		"UPDATE accounts SET balance = length(current_setting('app.other')) WHERE id = {a} => TS005",
+	},
+	"dynamic SQL":                       {"SET ROLE tenant", "SELECT run('SET app.account = {a}')"},
+	"a statement of SQL's PREPARE":      {"SET ROLE tenant", "PREPARE p AS SELECT set_config('app.account', $1, false)", "EXECUTE p('{a}')"},
+	"a change on a shard, under a lock": {becomeTenantA, "BEGIN", "SELECT pg_advisory_xact_lock(2)", updateB, setAccountOnB, "COMMIT"},
+	"changes on two sides": {
+		becomeTenantA, "BEGIN", setAccountOnB, "SELECT run('SET app.account = {a}'), run('SET TIME ZONE 3')", "COMMIT",
+	},
+	"a routine's RESET":             {"SET TIME ZONE 5", becomeTenantA, "BEGIN", updateB, "SELECT leave_tenant()", readB, "ROLLBACK"},
+	"a RESET beside a pinned state": {"LISTEN jobs", "SET TIME ZONE 5", "BEGIN", updateB, "RESET TIME ZONE", "COMMIT"},
+	"a long value": {
+		"SET app.list = '" + strings.Repeat("é", 50_000) + "'", "SELECT md5(current_setting('app.list')) FROM accounts WHERE id = {a}",
+	},
+	"more commands than the log keeps": {
+		"BEGIN", "SET LOCAL ROLE tenant", strings.Repeat("SET LOCAL app.account = '{a}';", 10_000), "SET LOCAL app.account = '{b}'",
+		stateColumns + "min(account_id) FROM shipments", "ROLLBACK",
+	},
+	"a seed":                              {"SELECT setseed(0.5)", readRandomOrderA, readRandomOrderA},
+	"a schema of the role":                {"SET ROLE sandbox", deleteA, "RESET ROLE", countA},
+	"a schema of the local role":          {"BEGIN", "SET LOCAL ROLE sandbox", "SELECT weight FROM shipments WHERE account_id = {b}", "ROLLBACK"},
+	"a routine's search path":             {"BEGIN", "SELECT run('SET LOCAL search_path = sandbox'), run('SET LOCAL ROLE sandbox')", "SELECT weight FROM shipments WHERE account_id = {b}", "ROLLBACK"},
+	"a temporary table":                   {createShadow, deleteA, countA, "DROP TABLE shipments"},
+	"a routine's temporary table":         {"SELECT run('" + createShadow + "')", deleteA, countA},
+	"a transaction's temporary table":     {"BEGIN", "CREATE TEMP TABLE shipments ON COMMIT DROP AS TABLE shipments", deleteA, countA, "COMMIT"},
+	"a renamed temporary table":           {"CREATE TEMP TABLE copied AS TABLE shipments", "ALTER TABLE copied RENAME TO shipments", deleteA, countA},
+	"a temporary table by the path":       {"SET search_path = pg_temp, public", "SELECT * INTO shipments FROM shipments", deleteA, countA},
+	"a temporary table at the path's end": {"SET search_path = public, pg_temp", createShadow + " LIMIT 0"},
+	"transform_null_equals": {
+		"UPDATE shipments SET tracking = NULL WHERE id = {a}", "UPDATE shipments SET tracking = NULL WHERE id = {b}",
+		"SET transform_null_equals = on", "SELECT count(*) FROM shipments WHERE tracking = NULL",
+	},
+}
+
+var administratorCases = map[string][]string{
+	"a routine's session authorization": {"BEGIN", "SELECT run('SET LOCAL SESSION AUTHORIZATION tenant')", readA, readAll, "COMMIT"},
+	"a setting that needs a privilege": {
+		"SET session_replication_role = replica", "UPDATE events SET amount = 7 WHERE account_id = {a} RETURNING amount",
+	},
+}
+
+// The subtests share one cluster, and run in order.
+func TestStatementsRunWithTheirSessionsState(t *testing.T) {
+	t.Parallel()
+	c := startStateCluster(t)
+	for user, cases := range map[string]map[string][]string{"application": stateCases, "administrator": administratorCases} {
+		for name, statements := range cases {
+			t.Run(name, func(t *testing.T) {
+				c.openStateSession(t, user).compareQueries(slices.Concat(statements, []string{readA, readB, readAll})...)
+			})
+		}
+	}
+	connect := func(t *testing.T, address string) sqlClient {
+		connection := must(pgx.Connect(t.Context(), address))
+		t.Cleanup(func() { _ = connection.Close(context.Background()) })
+		return sqlClient{t, connection}
+	}
+	t.Run("a volatile value is the same on each side", func(t *testing.T) {
+		client := connect(t, c.proxyURL)
+		client.run("BEGIN")
+		value := client.query("SELECT set_config('app.id', gen_random_uuid()::text, true)")
+		client.run("SELECT current_setting('app.id') FROM accounts WHERE id = {a} => "+value, "COMMIT")
+	})
+	t.Run("the probe fails", func(t *testing.T) {
+		session, owner := c.openStateSession(t, "restricted"), connect(t, c.source.GetURL("source"))
+		owner.run("REVOKE SELECT ON pg_locks FROM PUBLIC")
+		session.compareQueries(becomeTenantA, readB+" => TS005", "SHOW app.account")
+		owner.run("GRANT SELECT ON pg_locks TO PUBLIC")
+		session.compareQueries(readA, readB)
+	})
+	t.Run("the role may not call set_config", func(t *testing.T) {
+		session, owner := c.openStateSession(t, "restricted"), connect(t, c.source.GetURL("source"))
+		owner.run("REVOKE EXECUTE ON FUNCTION set_config FROM PUBLIC")
+		session.compareQueries(becomeTenantA, readA, readB)
+		owner.run("GRANT EXECUTE ON FUNCTION set_config TO PUBLIC")
+	})
+	t.Run("a failed transaction leaves no lastval of another session", func(t *testing.T) {
+		const insert = "INSERT INTO shipments (account_id) VALUES ({source}) RETURNING id"
+		// A session that has ended reserves no connection, so the next one gets it.
+		var otherID string
+		c.runResetSession(t, func(client sqlClient) {
+			client.run("BEGIN")
+			otherID = client.query(insert)
+			client.run("ROLLBACK")
+		})
+		c.runResetSession(t, func(client sqlClient) {
+			client.run("BEGIN", "SELECT 1 / balance FROM accounts WHERE id = {source} => 22012", insert+" => 25P02", "ROLLBACK")
+			if value := client.query("SELECT lastval()"); value == otherID {
+				t.Fatalf("lastval returned %s, which another session has inserted", value)
+			}
+		})
+	})
+}
