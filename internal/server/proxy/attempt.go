@@ -124,6 +124,9 @@ func (s *session) inspectReply(server *serverConnection, frame pgwire.Frame) boo
 // beginAttempt enters a destination, and queues the transaction's log and the side checks. It reports whether it has
 // queued anything, which can then fail.
 func (s *session) beginAttempt(chosen destination) (hasRequests bool, err error) {
+	if err := s.awaitTotalForKeptPart(chosen.side); err != nil {
+		return false, err
+	}
 	if err := s.enterSide(chosen.side); err != nil {
 		return false, err
 	}
@@ -225,6 +228,9 @@ func (s *session) recoverFromFailure(failure *pgconn.PgError, isTransient, hasSa
 		server.sendSync(forRouting)
 	}
 	server.part.checked = nil
+	if failure.SchemaName == server.side.schema {
+		failure.SchemaName = s.proxy.sourceSide.schema
+	}
 	// The transaction's own snapshot is too old.
 	isTransient = isTransient && (failure.Code != serializationFailure || !s.hasState(server))
 	switch {

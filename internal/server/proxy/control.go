@@ -23,10 +23,13 @@ func isTransactionEnd(plan *route.Plan) bool {
 // runControl runs a command of transaction control, or a change of settings.
 func (s *session) runControl(found *subject) error {
 	transaction, plan := &s.routing.transaction, found.plan
+	entry := logEntry{plan: plan, text: found.statement.GetText()}
 	if !found.unit.runsStatement() {
+		if setsNamedConstraints(entry) && !transaction.isFailed {
+			return s.sendUnit(found, destination{side: s.proxy.sourceSide})
+		}
 		return s.sendUnit(found, destination{side: s.getCurrentSide()})
 	}
-	entry := logEntry{plan: plan, text: found.statement.GetText()}
 	if plan.Kind == route.Tableless && len(found.arguments) > 0 {
 		entry.parameterTypes, entry.arguments = found.parameterTypes, string(found.arguments)
 	}
@@ -38,7 +41,11 @@ func (s *session) runControl(found *subject) error {
 		return s.runEnd(found)
 	}
 	hadFailed := transaction.isFailed
-	if err := s.sendUnit(found, destination{side: cmp.Or(found.side, s.getCurrentSide())}); err != nil {
+	chosen, err := s.chooseControlSide(found, entry)
+	if err != nil {
+		return err
+	}
+	if err := s.sendUnit(found, chosen); err != nil {
 		return err
 	}
 	// A ROLLBACK TO that fails sets isFailed again.
@@ -55,6 +62,22 @@ func (s *session) runControl(found *subject) error {
 	return nil
 }
 
+// chooseControlSide is for a command that does not end the transaction.
+func (s *session) chooseControlSide(found *subject, entry logEntry) (destination, error) {
+	chosen := destination{side: cmp.Or(found.side, s.getCurrentSide())}
+	switch {
+	case s.routing.transaction.isFailed:
+	case setsNamedConstraints(entry):
+		return destination{side: s.proxy.sourceSide}, s.checkShardConstraints(entry.text)
+	case found.plan.Kind == route.Tableless && !found.isRepeatable() && chosen.side.isSource() && s.isUnboundSnapshot():
+		// Its part may have to stay, with the snapshot that it takes.
+		ownership, err := s.readOwnership()
+		chosen.awaitsTotal = err == nil && ownership.IsDivided
+		return chosen, err
+	}
+	return chosen, nil
+}
+
 // recordControl follows a command that has succeeded on the session's server connection.
 func (s *session) recordControl(entry logEntry) {
 	transaction, appliedCount := &s.routing.transaction, 0
@@ -64,8 +87,8 @@ func (s *session) recordControl(entry logEntry) {
 		}
 	}
 	if entry.plan.Control == route.RollbackTo {
-		if transaction.isUnboundBy(entry.plan.Name) && !s.hasSnapshotIsolation() && !transaction.hasLostLog {
-			transaction.bound, transaction.hasWrittenReference = nil, false
+		if !s.hasSnapshotIsolation() && !transaction.hasLostLog {
+			transaction.unbindAt(entry.plan.Name)
 		}
 		// The locks of the side checks may be gone.
 		for _, server := range append([]*serverConnection{s.server}, s.routing.parked...) {
@@ -96,6 +119,9 @@ func (s *session) runEnd(found *subject) error {
 		target = s.getCurrentSide()
 	}
 	if plan.Control == route.TwoPhase && !transaction.isFailed {
+		if err := s.releaseUnusedSnapshots(); err != nil {
+			return err
+		}
 		if transaction.bound != nil && !transaction.bound.isSource() || s.hasOtherParts() {
 			return s.refuseCommit(found.unit, route.ErrTwoPhase)
 		}

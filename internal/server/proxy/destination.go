@@ -63,7 +63,9 @@ func (d decider) chooseUndivided(plan *route.Plan) destination {
 		mayMeetFence: plan.Kind != route.Source && (plan.Has(changesShard) || isOpaque(plan)),
 		needsFence:   plan.Has(route.ReadsShard) && d.ownership.HasFence,
 	}
-	if plan.Has(changesShard) && d.ownership.HasFence {
+	// The installation of the fence waits for writers, but not for row locks.
+	locksOnly := plan.Has(route.LocksShard) && !plan.Has(route.WritesShard) && d.ownership.Installation != 0
+	if plan.Has(changesShard) && d.ownership.HasFence || locksOnly {
 		chosen.shards, chosen.mayMeetFence = everyShard, false
 	}
 	return chosen

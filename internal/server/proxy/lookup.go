@@ -134,7 +134,7 @@ func (s *session) chooseByLookup(found *subject, d decider) (destination, error)
 		if err != nil {
 			return destination{}, err
 		}
-		if isUnique && lookup.IsDirect && found.unit.runsStatement() && !plan.Has(route.DeclaresCursor) {
+		if isUnique && lookup.IsDirect && s.canGuess(found) {
 			if hints, err = s.tryHints(found, d, lookup, hints); !errors.Is(err, errMiss) {
 				return destination{}, err
 			}
@@ -157,6 +157,13 @@ func (s *session) chooseByLookup(found *subject, d decider) (destination, error)
 		return d.chooseAny(plan, s.routing.lastShard)
 	}
 	return d.chooseShards(plan, shards)
+}
+
+// canGuess reports whether a statement can run on a shard that may lack its row. A row count of 0 then has to prove that
+// it has done nothing and left nothing, and a row that the shard is the right one. SQL's EXECUTE can be within EXPLAIN.
+func (s *session) canGuess(found *subject) bool {
+	return found.unit.runsStatement() && !found.hasNamedPortal && found.execution == nil && !s.runsRoutine(found) &&
+		!found.plan.Has(route.DeclaresCursor|route.UsesSequence|route.CallsSetConfig)
 }
 
 // tryHints runs a statement on each hinted shard until it matches a row. After errMiss it returns the other hints.

@@ -30,6 +30,7 @@ func (s *session) hasState(server *serverConnection) bool {
 	isOn := func(candidate *side) bool { return candidate != nil && candidate.database == server.database }
 	return s.isPart(server) && (server.part.hasState || isOn(transaction.bound) || isOn(transaction.undetermined) ||
 		isOn(transaction.unloggedSide) || server.part.pendingControlCount > 0 ||
+		server.part.keepsSnapshot && transaction.bound == nil ||
 		transaction.unnamed.pending != nil && isOn(transaction.unnamed.side))
 }
 
@@ -281,10 +282,9 @@ func (s *session) rollBackPart() error {
 func (s *session) sendLog() {
 	server, log := s.server, s.routing.transaction.log
 	for _, entry := range log[min(server.part.logCount, len(log)):] {
-		if namesConstraints(entry.plan, entry.text) {
-			server.extendSearchPath()
-		}
 		switch {
+		case !server.database.isSource() && setsNamedConstraints(entry):
+			server.sendHiddenCommand(s.proxy.formatShardConstraints(server.database, entry.text), request{origin: forRouting})
 		case entry.arguments != "":
 			server.sendCall(forRouting, entry.text, server.localizeTypes(entry.parameterTypes), entry.arguments)
 		case entry.plan.Control == route.Begin:

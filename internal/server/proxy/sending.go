@@ -60,7 +60,7 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 		return transaction.lostWrite
 	}
 	isAttempt = s.prepareExecuted(found) || isAttempt
-	if found.readsSequenceValue() || found.text != nil && namesConstraints(found.plan, found.text.Text) {
+	if found.readsSequenceValue() {
 		isAttempt = server.extendSearchPath() || isAttempt
 	}
 	isAttempt = isAttempt || chosen.needsRow || s.routing.attempt.mayMeetFence
@@ -117,6 +117,15 @@ func (s *session) finishSending(sent sentUnit) error {
 	u.needsSync = u.needsSync && !sent.hasSync
 	s.recordStatement(sent.subject, sent.destination)
 	return nil
+}
+
+// runsRoutine reports whether a statement can reach code whose effects on the transaction are unknown.
+func (s *session) runsRoutine(found *subject) bool {
+	if found.text == nil {
+		return found.plan != tablelessPlan
+	}
+	return found.plan != tablelessPlan &&
+		s.getEffects(found.text, found.arguments).Flags&(sqltext.RunsRoutine|sqltext.RunsDynamicCode) != 0
 }
 
 // mayAssignOtherShard is false if the statement's known values of the shard key all belong to target.
@@ -183,10 +192,12 @@ func (s *session) recordStatement(found *subject, chosen destination) {
 		}
 		transaction.cursors[plan.Name] = chosen.side
 	}
-	// A write that matches no row still fires its statement triggers.
-	if found.keepsState() || plan.Has(route.WritesShard) && transaction.bound == nil {
+	runsRoutine := s.runsRoutine(found)
+	if found.keepsState() || runsRoutine {
 		s.server.part.hasState = true
 	}
+	transaction.mayHoldAdvisoryLock = transaction.mayHoldAdvisoryLock || plan.Has(route.UsesAdvisoryLock) ||
+		runsRoutine && chosen.side.isSource()
 	// The statement may wait for a lock, so no read of the ownership from before it serves the next.
 	s.hasCheckedOwnership = s.hasCheckedOwnership && !s.server.part.hasState && !plan.Has(route.WritesSource)
 	if !found.usesPortal {

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -11,6 +10,9 @@ import (
 
 // runStatement sends a statement until a side takes it. A handoff makes it wait and begin again.
 func (s *session) runStatement(subject *subject) error {
+	if s.isLockingRead(subject) {
+		return s.runLockingRead(subject)
+	}
 	s.routing.maySuspend = subject.unit == &s.routing.unit
 	err := s.tryStatement(subject)
 	s.routing.maySuspend = false
@@ -116,11 +118,27 @@ func (s *session) tryDivided(subject *subject) error {
 	case subject.text != nil && subject.text.Flags&sqltext.Deallocates != 0:
 		return s.sendUnit(subject, destination{side: s.proxy.sourceSide})
 	}
-	switch {
+	if err := s.releaseUnusedSnapshots(); err != nil {
+		return err
+	}
+	if plan.Kind == route.Tableless && s.needsEverySnapshot(subject) {
+		if err := s.takeEverySnapshot(); err != nil {
+			return err
+		}
+		return s.sendUnit(subject, destination{side: s.proxy.sourceSide})
+	}
+	if plan.Has(route.DeclaresCursor) {
+		if err := s.requireNewCursorName(plan.Name); err != nil {
+			return err
+		}
+	}
+	switch listed, err := s.findListedCursors(subject); {
+	case err != nil:
+		return err
+	case listed != nil:
+		return s.sendUnit(subject, destination{side: listed})
 	case plan.Kind == route.Cursor:
-		return s.sendUnit(subject, destination{
-			side: cmp.Or(transaction.cursors[plan.Name], s.proxy.sourceSide), binds: plan.Has(changesShard),
-		})
+		return s.runCursorCommand(subject)
 	case subject.readsSequenceValue() && s.routing.lastWriteSide != nil:
 		return s.sendUnit(subject, destination{side: s.routing.lastWriteSide})
 	case plan.Kind == route.Tableless && plan.Has(route.ReturnsStartTime) && transaction.startTimeSide != nil:

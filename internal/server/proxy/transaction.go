@@ -25,7 +25,8 @@ type savepoint struct {
 	// logIndex is the index of its command in transaction.log.
 	logIndex int
 	// wasBound means that the transaction had its side before the savepoint.
-	wasBound bool
+	// With mayFollowWrite only that side's server can tell.
+	wasBound, mayFollowWrite bool
 }
 
 // transaction is the client's transaction, which can span several server connections. It does no I/O.
@@ -55,6 +56,8 @@ type transaction struct {
 	hasWrittenReference bool
 	// lostWrite is the error of each further statement and of the commit, once a part with a write has been rolled back.
 	lostWrite error
+	// hasEverySnapshot follows takeEverySnapshot. mayHoldAdvisoryLock applies to the client's locks.
+	hasEverySnapshot, mayHoldAdvisoryLock bool
 	// wasBoundUndivided means that the source owned every shard when it became bound.
 	wasBoundUndivided bool
 	// definition is that of the group before the transaction's first DDL.
@@ -115,7 +118,7 @@ func (t *transaction) record(entry logEntry, appliedCount int) {
 	case plan.Control == route.Begin:
 		t.isExplicit = true
 	case plan.Control == route.Savepoint:
-		t.savepoints = append(t.savepoints, savepoint{plan.Name, len(t.log), t.bound != nil})
+		t.savepoints = append(t.savepoints, savepoint{name: plan.Name, logIndex: len(t.log), wasBound: t.bound != nil})
 	case plan.Control == route.Release && index >= 0:
 		released := t.savepoints[index]
 		t.savepoints = t.savepoints[:index]
@@ -151,10 +154,16 @@ func (t *transaction) findSavepoint(name string) int {
 	return -1
 }
 
-// isUnboundBy reports whether a ROLLBACK TO of name has undone every write and lock.
-func (t *transaction) isUnboundBy(name string) bool {
+// unbindAt follows a ROLLBACK TO of name, which may have undone every write and lock.
+func (t *transaction) unbindAt(name string) {
 	index := t.findSavepoint(name)
-	return index >= 0 && !t.savepoints[index].wasBound
+	if index < 0 || t.savepoints[index].wasBound {
+		return
+	}
+	if t.savepoints[index].mayFollowWrite && t.bound != nil {
+		t.undetermined = t.bound
+	}
+	t.bound, t.hasWrittenReference = nil, false
 }
 
 // bindAfterWrite records that the server of written may have an earlier write. Any savepoint may be younger than that.
@@ -163,7 +172,7 @@ func (t *transaction) bindAfterWrite(written *side) {
 		t.undetermined = nil
 	}
 	for index := range t.savepoints {
-		t.savepoints[index].wasBound = true
+		t.savepoints[index].mayFollowWrite = true
 	}
 }
 
@@ -178,6 +187,8 @@ type part struct {
 	hasState bool
 	// pendingControlCount counts its named portals of logged commands that have not been executed.
 	pendingControlCount int
+	// keepsSnapshot is hasState until the transaction is bound.
+	keepsSnapshot bool
 	// hasUnnamedPortal means that the client may use that portal again.
 	hasUnnamedPortal bool
 	// isUnverified means that it has run a client's statement since its server last confirmed that it has no write.

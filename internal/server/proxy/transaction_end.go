@@ -12,15 +12,21 @@ import (
 func (s *session) endTransaction(isCommit bool) error {
 	transaction := &s.routing.transaction
 	defer transaction.end()
-	if !s.hasOtherParts() {
-		if s.mayHaveWrittenShard() && s.holdsSessionLock() {
-			// The session must not end, and so release the lock, while the commit is in progress.
-			return s.awaitReplies()
-		}
+	// The session must not release a lock, nor end, while the commit is in progress.
+	isUnderLock := isCommit && s.mayHaveWrittenShard() && s.holdsClientLock()
+	if !isUnderLock && !s.hasOtherParts() {
 		return nil
 	}
 	if err := s.awaitReplies(); err != nil {
 		return err
+	}
+	if isUnderLock && !transaction.isFailed {
+		if err := s.awaitLockingReads(); err != nil {
+			return err
+		}
+	}
+	if !s.hasOtherParts() {
+		return nil
 	}
 	isCommit, transaction.bound, transaction.undetermined = isCommit && !transaction.isFailed, nil, nil
 	transaction.unloggedSide, transaction.unnamed = nil, portal{}
@@ -28,7 +34,8 @@ func (s *session) endTransaction(isCommit bool) error {
 	for {
 		if s.server != nil {
 			part := &s.server.part
-			part.hasState, part.pendingControlCount, part.isUnverified, part.mustRollBack = false, 0, false, !isCommit
+			part.hasState, part.keepsSnapshot, part.pendingControlCount = false, false, 0
+			part.isUnverified, part.mustRollBack = false, !isCommit
 		}
 		if err := s.leaveServer(); err != nil {
 			return err

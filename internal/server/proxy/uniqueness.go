@@ -50,10 +50,9 @@ func (s *session) requireUniqueValues(found *subject, chosen destination) error 
 		}
 	}
 	// A held row of the table does not matter, since the total table has another with its unique value.
-	anyRow := &route.Plan{Kind: route.Source}
 	if chosen.awaitsTotal {
 		// The lock's query takes the transaction's snapshot.
-		if err := s.awaitTotal(anyRow); err != nil {
+		if err := s.awaitTotal(anyRowPlan); err != nil {
 			return err
 		}
 	}
@@ -68,7 +67,7 @@ func (s *session) requireUniqueValues(found *subject, chosen destination) error 
 		}
 	}
 	if chosen.side.isSource() {
-		if err := s.awaitTotal(anyRow); err != nil {
+		if err := s.awaitTotal(anyRowPlan); err != nil {
 			return err
 		}
 		// Its own index now has every shard's rows. The statement follows on this connection, and if a handoff
@@ -76,7 +75,7 @@ func (s *session) requireUniqueValues(found *subject, chosen destination) error 
 		s.server.part.hasState = hadState || chosen.awaitsTotal
 		return nil
 	}
-	if err := s.awaitAllShards(anyRow); err != nil {
+	if err := s.awaitAllShards(anyRowPlan); err != nil {
 		return err
 	}
 	for index := range written {

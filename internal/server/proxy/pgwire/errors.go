@@ -64,7 +64,8 @@ func DecodeError(body []byte) *pgconn.PgError {
 	return &pgconn.PgError{
 		Severity: string(FindErrorField(body, 'V')), Code: string(FindErrorField(body, 'C')),
 		Message: string(FindErrorField(body, 'M')), Detail: string(FindErrorField(body, 'D')),
-		Hint: string(FindErrorField(body, 'H')),
+		Hint: string(FindErrorField(body, 'H')), SchemaName: string(FindErrorField(body, 's')),
+		TableName: string(FindErrorField(body, 't')), ConstraintName: string(FindErrorField(body, 'n')),
 	}
 }
 

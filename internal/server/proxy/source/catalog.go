@@ -103,6 +103,9 @@ const allDefinitionsQuery = "SELECT *, false FROM (" + definitionsQuery + `) def
 			AND pronamespace IS DISTINCT FROM to_regnamespace($1) AND p.oid IN (SELECT refobjid FROM ` + implicitCalls + `)
 	UNION ALL SELECT proname::text, quote_ident(proname) || '()', false, true FROM pg_proc
 		WHERE oid >= 16384 AND probin IS NULL AND provolatile = 'i'
+	UNION ALL SELECT proname::text, 'DO', false, false FROM pg_proc
+		WHERE oid >= 16384 AND probin IS NULL AND (provolatile = 'v' OR prosrc ~* '\mopen\M')
+			AND pronamespace IS DISTINCT FROM to_regnamespace($1) AND proname !~ '^tablesplit_(fill|correct)_'
 	UNION ALL SELECT proname::text, 'EXECUTE command', false, false FROM pg_proc
 		WHERE oid >= 16384 AND provolatile = 'v' AND probin !~ '` + statelessLibraries + "'"
 

@@ -46,8 +46,9 @@ type Source struct {
 	// writeLockReads limits the server to one read of pg_locks at a time.
 	writeLockReads batcher[[]writeLocks]
 
-	Ownership *OwnershipGuard
-	Catalog   *Catalog
+	Ownership    *OwnershipGuard
+	Catalog      *Catalog
+	LockingReads *LockingReads
 }
 
 // Open returns a Source without connecting.
@@ -71,7 +72,7 @@ func Open(options Options) (*Source, error) {
 	if s.pool, err = pgxpool.NewWithConfig(context.Background(), config); err != nil {
 		return nil, err
 	}
-	s.Ownership, s.Catalog = newOwnershipGuard(s), newCatalog(s)
+	s.Ownership, s.Catalog, s.LockingReads = newOwnershipGuard(s), newCatalog(s), newLockingReads(s)
 	s.writeLockReads.read = s.readWriteLocks
 	return s, nil
 }
@@ -79,6 +80,7 @@ func Open(options Options) (*Source, error) {
 // Close ends the connections.
 func (s *Source) Close() {
 	s.Interrupt()
+	_ = s.LockingReads.Confirm() // After Interrupt it only closes its connection.
 	s.pool.Close()
 }
 

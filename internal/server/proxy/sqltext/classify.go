@@ -170,6 +170,7 @@ func (c *classifier) readCommand(command token, l lexer, depth int) {
 	case "fetch", "move":
 		flags |= RunsDeferredCode
 	case "do":
+		flags |= RunsRoutine
 		c.statement.MayHideCommands = true
 	case "load":
 		if l.readToken().kind == stringLiteral {

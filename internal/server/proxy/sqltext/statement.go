@@ -52,6 +52,9 @@ const (
 	// DefersCode means that the text has a PREPARE or a DECLARE, and RunsDeferredCode an EXECUTE, a FETCH or a MOVE.
 	DefersCode
 	RunsDeferredCode
+	// RunsRoutine means that the text can reach a DO block, a procedure, a trigger, or a function that is volatile or
+	// opens a cursor. Those can have any effect on the transaction, whatever the statement's row count.
+	RunsRoutine
 )
 
 // DeferredFlags are the flags that an EXECUTE or a FETCH can have from its PREPARE or DECLARE.
