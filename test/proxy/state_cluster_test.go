@@ -16,13 +16,14 @@ const (
 	statePoolSize = 3
 	stateRoles    = `CREATE ROLE tenant ROLE application; CREATE ROLE sandbox ROLE application;
 		CREATE ROLE administrator SUPERUSER LOGIN PASSWORD 'secret'; CREATE ROLE restricted LOGIN PASSWORD 'secret' IN ROLE tenant`
-	// The role tenant sees only the shipments of the setting app.account, and sandbox has a table of that name.
+	// The role tenant sees only the shipments of the account before the dot in app.account, and
+	// sandbox has a table of that name.
 	stateSchema = `CREATE SCHEMA sandbox; CREATE TABLE sandbox.shipments AS SELECT id, account_id, -1 AS weight FROM shipments;
 		CREATE TABLE sandbox.notes (LIKE notes);
 		GRANT USAGE ON SCHEMA sandbox TO sandbox; GRANT ALL ON ALL TABLES IN SCHEMA public, sandbox TO tenant, sandbox;
 		GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO tenant;
 		ALTER TABLE shipments ENABLE ROW LEVEL SECURITY;
-		CREATE POLICY own_rows ON shipments TO tenant USING (account_id::text = current_setting('app.account', true));
+		CREATE POLICY own_rows ON shipments TO tenant USING (account_id::text = split_part(current_setting('app.account', true), '.', 1));
 		CREATE FUNCTION enter_tenant(account text, is_local bool) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
 			PERFORM set_config('app.account', account, is_local), set_config('role', 'tenant', is_local); END $$;
 		CREATE FUNCTION leave_tenant() RETURNS void LANGUAGE plpgsql AS $$ BEGIN RESET ROLE; RESET TimeZone; END $$;

@@ -123,4 +123,5 @@ func TestStatementsRunWithTheirSessionsState(t *testing.T) {
 			}
 		})
 	})
+	t.Run("random sessions", c.compareRandomStates)
 }

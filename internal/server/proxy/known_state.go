@@ -128,7 +128,7 @@ func (s *session) readCommittedSettings() error {
 	if s.isPart(holder) && (s.hasState(holder) || transaction.isFailed) {
 		// The other connections of this transaction get the values from its log.
 		holder.changeTransactionID = transaction.id
-		s.recordHiddenChange(holder)
+		s.recordHiddenChange(holder, true)
 		return nil
 	}
 	if err := s.switchServer(holder); err != nil {

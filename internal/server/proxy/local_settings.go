@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,6 +25,8 @@ var (
 type loggedSettings struct {
 	transactionID uint64
 	settings      []setting
+	// precedesSessionChange means that the changes since then may outlast the transaction.
+	precedesSessionChange bool
 }
 
 // isRepeatable reports whether a statement only changes settings, and would assign the same values on any connection.
@@ -31,9 +34,14 @@ func (s *subject) isRepeatable() bool {
 	return isLogged(s.plan) && (s.plan.Kind == route.Setting || s.text != nil && s.text.IsConstant)
 }
 
+// mayHideSettings reports whether the unit runs a statement that the log will lack.
+func (s *subject) mayHideSettings() bool {
+	return s.text != nil && !s.isRepeatable() && s.plan.Kind != route.Transaction && s.unit.runsStatement()
+}
+
 // recordHiddenSettings follows each unit that a side has taken.
 func (s *session) recordHiddenSettings(found *subject) {
-	if found.text == nil || found.isRepeatable() || found.plan.Kind == route.Transaction || !found.unit.runsStatement() {
+	if !found.mayHideSettings() {
 		return
 	}
 	flags, server := s.getEffects(found.text, found.arguments).Flags, s.server
@@ -42,7 +50,7 @@ func (s *session) recordHiddenSettings(found *subject) {
 	case len(found.text.Names) > 0 && found.text.Names[0] == "lock":
 		// It runs no routine, and takes no snapshot, which a read of the values would.
 	case flags&sqltext.ChangesSettings != 0 || found.plan.Has(route.CallsSetConfig):
-		s.recordHiddenChange(server)
+		s.recordHiddenChange(server, flags&sqltext.MayChangeSession != 0)
 	case flags&sqltext.MayChangeSession != 0 && flags&(sqltext.MayUseTables|sqltext.Deallocates) != 0:
 		// It may have created or dropped a temporary table.
 		s.routing.transaction.hasStaleSettings = true
@@ -50,8 +58,11 @@ func (s *session) recordHiddenSettings(found *subject) {
 }
 
 // recordHiddenChange follows a change of server's settings that the transaction's log lacks.
-func (s *session) recordHiddenChange(server *serverConnection) {
-	s.routing.transaction.unloggedSide, server.hasHiddenChange = server.side, server.needsProbe
+func (s *session) recordHiddenChange(server *serverConnection, mayChangeSession bool) {
+	s.routing.transaction.unloggedSide = server.side
+	if mayChangeSession {
+		server.hasHiddenChange, s.state.logged.precedesSessionChange = true, true
+	}
 }
 
 // logHiddenSettings precedes a statement. It reads no values while no handoff is possible.
@@ -81,6 +92,26 @@ func (s *session) logHiddenSettings(next *route.Plan) error {
 	return nil
 }
 
+// logSettingsBefore precedes a statement. If that may change the session, the next read must not attribute a change of
+// the log to it.
+func (s *session) logSettingsBefore(found *subject) error {
+	const flags = sqltext.ChangesSettings | sqltext.MayChangeSession
+	transaction := &s.routing.transaction
+	if len(transaction.log) == 0 || !found.mayHideSettings() || s.getEffects(found.text, found.arguments).Flags&flags != flags {
+		return nil
+	}
+	for _, entry := range slices.Backward(transaction.log) {
+		if entry.plan == applySettingsPlan {
+			break
+		}
+		if s.changesSession(entry) {
+			transaction.unloggedSide = cmp.Or(transaction.unloggedSide, s.getCurrentSide())
+			return s.logHiddenSettings(found.plan)
+		}
+	}
+	return nil
+}
+
 // logSettings takes all settings of the transaction, from the session's server connection.
 func (s *session) logSettings(settings []setting) {
 	transaction, state := &s.routing.transaction, &s.state
@@ -88,10 +119,10 @@ func (s *session) logSettings(settings []setting) {
 	if state.logged.transactionID == transaction.id {
 		before = state.logged.settings
 	}
-	state.logged = loggedSettings{transaction.id, settings}
-	if s.server.hasHiddenChange {
+	if state.logged.precedesSessionChange && s.server.hasHiddenChange {
 		state.merge.recordChanges(s.server, before, settings)
 	}
+	state.logged = loggedSettings{transactionID: transaction.id, settings: settings}
 	// Finding the settings to reset costs a read of pg_settings.
 	resetsOthers := slices.ContainsFunc(transaction.log, func(entry logEntry) bool { return isLogged(entry.plan) }) ||
 		slices.ContainsFunc(state.settings.settings, func(old setting) bool { return findSetting(settings, old.name).kind == 0 })
@@ -108,13 +139,17 @@ func (s *session) logSettings(settings []setting) {
 
 // recordLoggedCommand precedes a command of the log on the session's server connection.
 func (s *session) recordLoggedCommand(entry logEntry) {
-	if !isLogged(entry.plan) || entry.plan.Has(route.IsLocal) {
-		return
-	}
-	statement := s.proxy.statements.Classify([]byte(entry.text))
-	if statement.Flags&sqltext.MayChangeSession != 0 || len(statement.SettingParameters) > 0 {
+	if s.changesSession(entry) {
 		s.requestProbe(s.server)
 	}
+}
+
+func (s *session) changesSession(entry logEntry) bool {
+	if !isLogged(entry.plan) || entry.plan.Has(route.IsLocal) {
+		return false
+	}
+	statement := s.proxy.statements.Classify([]byte(entry.text))
+	return statement.Flags&sqltext.MayChangeSession != 0 || len(statement.SettingParameters) > 0
 }
 
 // namesConstraints is true for a SET CONSTRAINTS with names, which the planner does not qualify.

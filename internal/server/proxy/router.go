@@ -257,6 +257,9 @@ func (s *session) routeUnit(u *unit) error {
 	if err := s.logHiddenSettings(subject.plan); err != nil {
 		return err
 	}
+	if err := s.logSettingsBefore(subject); err != nil {
+		return err
+	}
 	switch plan := subject.plan; {
 	case subject.isSplit:
 		return s.runAsBatch(subject)

@@ -5,63 +5,71 @@ import "slices"
 // A transaction can commit on several connections, each of which has run its log and has changes of its own. Their
 // probes arrive in any order, and each contributes only the settings that its connection has changed.
 
-// changeRank decides between two connections that have changed one setting.
-type changeRank uint8
-
+// A change's rank decides between two connections that have changed one setting. No query shows whether a change is
+// local before the commit, so a value counts as assigned to the session if its connection still has it afterward.
 const (
-	// loggedChange is from a connection that has run nothing but the log.
-	loggedChange changeRank = iota
-	// hiddenChange is from one that has also run other changes.
-	hiddenChange
-	// lastChange is the value that the transaction's last change of the setting was seen to assign.
-	lastChange
+	// loggedRank is that of a connection that has run nothing but the log.
+	loggedRank = iota
+	// hiddenRank is that of one that has also run other changes. The changes that were observed rank higher, in order.
+	hiddenRank
 )
 
 // settingsMerge lasts until no connection of the session needs a probe.
 type settingsMerge struct {
-	ranks map[string]changeRank
-	// lastChanges has, by name, the last value that a statement outside the log has assigned.
-	lastChanges map[string]observedChange
+	// ranks has, by name, the rank of the value in sessionState.settings.
+	ranks         map[string]int
+	observedRanks map[observedChange]int
+	changeCount   int
+	// hasHiddenResult means that a connection with hiddenRank has had its probe.
+	hasHiddenResult bool
 }
 
+// observedChange has the zero value for a setting that was reset.
 type observedChange struct {
 	server *serverConnection
-	setting
+	name   string
+	value  setting
 }
 
 // recordChanges takes the settings of server's transaction before and after a statement that may change the session.
 func (m *settingsMerge) recordChanges(server *serverConnection, before, after []setting) {
-	if m.lastChanges == nil {
-		m.lastChanges = map[string]observedChange{}
+	if m.observedRanks == nil {
+		m.observedRanks = map[observedChange]int{}
 	}
+	m.changeCount++
 	for _, name := range listChangedNames(before, after) {
-		m.lastChanges[name] = observedChange{server, findSetting(after, name)}
+		m.observedRanks[observedChange{server, name, findSetting(after, name)}] = hiddenRank + m.changeCount
 	}
 }
 
 // apply returns current with the changes of server, whose probe has found reported.
 func (m *settingsMerge) apply(server *serverConnection, current, reported []setting) []setting {
-	merged, names := slices.Clone(current), listChangedNames(server.settings.settings, reported)
-	isLast := func(name string) bool {
-		return m.lastChanges[name] == observedChange{server, findSetting(reported, name)}
+	if m.hasHiddenResult && !server.hasHiddenChange {
+		return current
 	}
-	for name := range m.lastChanges {
-		if isLast(name) {
+	merged, names := slices.Clone(current), listChangedNames(server.settings.settings, reported)
+	// server has run the log too, and may have reset what that assigns.
+	for name, rank := range m.ranks {
+		if rank == loggedRank && server.hasHiddenChange {
 			names = append(names, name)
 		}
 	}
+	m.hasHiddenResult = server.hasHiddenChange
+	for change := range m.observedRanks {
+		if change.server == server && change.value == findSetting(reported, change.name) {
+			names = append(names, change.name)
+		}
+	}
 	for _, name := range names {
-		rank := loggedChange
-		if isLast(name) {
-			rank = lastChange
-		} else if server.hasHiddenChange {
-			rank = hiddenChange
+		rank := loggedRank
+		if server.hasHiddenChange {
+			rank = max(hiddenRank, m.observedRanks[observedChange{server, name, findSetting(reported, name)}])
 		}
 		if rank < m.ranks[name] {
 			continue
 		}
 		if m.ranks == nil {
-			m.ranks = map[string]changeRank{}
+			m.ranks = map[string]int{}
 		}
 		m.ranks[name] = rank
 		merged = slices.DeleteFunc(merged, func(candidate setting) bool { return candidate.name == name })
