@@ -36,6 +36,7 @@ var releaseBuilders = map[clusterversion.Version]func() (string, error){
 	firstVersion:      newReleaseBuilder(releases.First),
 	secondVersion:     newReleaseBuilder(releases.Second),
 	clusterversion.V3: newReleaseBuilder(releases.Third),
+	clusterversion.V4: newReleaseBuilder(releases.Fourth),
 }
 
 func forEachRelease(t *testing.T, test func(*testing.T, clusterversion.Version)) {

@@ -175,8 +175,15 @@ func rewriteControllerLog(t *testing.T, cluster *config.Config) {
 		t.Fatal("the controller has flushed the start of the split, so its log lacks commands")
 	}
 	var commands [][]byte
-	for range flushed.Image.State.Revision {
-		commands = append(commands, must(json.Marshal(controller.Command{ID: rand.Text()})))
+	for state, revision := &flushed.Image.State, uint64(0); revision < state.Revision; {
+		command := controller.Command{ID: rand.Text()}
+		// A start of the controller skips billions of revisions.
+		for _, jump := range append(slices.Clone(state.EarlierRevisionJumps), state.RevisionJump) {
+			if jump.From == revision && jump.To > revision {
+				command.SkipRevisions = jump.To - revision - 1
+			}
+		}
+		commands, revision = append(commands, must(json.Marshal(command))), revision+1+command.SkipRevisions
 	}
 	open := func(node string, _ *replication.Group) (replication.StateMachine, error) {
 		machine, err := controller.OpenStateMachine(filepath.Join(directory, node, "controller"), func(admin.Event) {})

@@ -33,8 +33,8 @@ func testStartWithOneNodeDown(t *testing.T, version clusterversion.Version) {
 		status, _ = s.admin.GetStatus(s.ctx) // It fails until a splitter runs.
 		return slices.Equal(status.OutdatedNodes, []string{last}) && isDown(status, last)
 	})
-	if status.ClusterVersion != clusterversion.Oldest {
-		t.Fatalf("the version is %d while %s is down, expected %d", status.ClusterVersion, last, clusterversion.Oldest)
+	if expected := max(version, clusterversion.Oldest); status.ClusterVersion != expected {
+		t.Fatalf("the version is %d while %s is down, expected %d", status.ClusterVersion, last, expected)
 	}
 	if version < clusterversion.Oldest {
 		// That node's directory still has the earlier version, and every other one has left it.

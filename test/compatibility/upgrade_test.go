@@ -16,24 +16,30 @@ import (
 var seedCount = flag.Uint64("seeds", 1, "the number of node orders in which a cluster is upgraded")
 
 func TestClusterUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
-	for seed := range *seedCount {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			s := startRelease(t, clusterversion.Oldest, false)
-			s.splitTable()
-			s.runReleased("cutover", "--shards", "0-1")
-			s.runReleased("pause", "copy")
-			clients := s.startLoad()
-			s.upgradeNodes(rand.New(rand.NewPCG(seed, 0)), clients)
-			s.requireReceipts()
-			s.completeCycle()
-			clients.stop()
-			s.requireAllCopies()
-			s.requireNoRecopy()
-			s.requireRunningNodes()
-			s.requireReleasedClientWorks()
-			t.Logf("%d writes, and 4 checked reads for each", clients.writeCount.Load())
-		})
+	for version := clusterversion.Oldest; version < clusterversion.Newest; version++ {
+		for seed := range *seedCount {
+			t.Run(fmt.Sprint("version ", version, " seed ", seed), func(t *testing.T) { testRollingUpgrade(t, version, seed) })
+		}
 	}
+}
+
+func testRollingUpgrade(t *testing.T, version clusterversion.Version, seed uint64) {
+	s := startRelease(t, version, false)
+	s.splitTable()
+	s.runReleased("cutover", "--shards", "0-1")
+	s.runReleased("pause", "copy")
+	clients := s.startLoad()
+	s.upgradeNodes(rand.New(rand.NewPCG(seed, 0)), clients)
+	s.waitForReplicaChecks()
+	s.requireNoDiscardedReplica()
+	s.requireReceipts()
+	s.completeCycle()
+	clients.stop()
+	s.requireAllCopies()
+	s.requireNoRecopy()
+	s.requireRunningNodes()
+	s.requireReleasedClientWorks()
+	t.Logf("%d writes, and 4 checked reads for each", clients.writeCount.Load())
 }
 
 // requireReleasedClientWorks runs a command that is an application on the earlier release's client package.

@@ -11,7 +11,13 @@ import (
 )
 
 func TestUpgradeVoidsTheVerifyOfTheBuiltInStore(t *testing.T) {
-	directory, expected := extractArchive(t, filepath.Join("testdata", "f9125fb"+archiveSuffix))
+	for _, release := range []string{"f9125fb", "d8dd9733"} {
+		t.Run(release, func(t *testing.T) { testUpgradeVoidsTheVerify(t, release) })
+	}
+}
+
+func testUpgradeVoidsTheVerify(t *testing.T, release string) {
+	directory, expected := extractArchive(t, filepath.Join("testdata", release+archiveSuffix))
 	s := startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Directory: directory}}, expected)
 	waitUntil(t, "the cluster version rises", operationTimeout, s.hasRaisedVersion)
 	requireNoError(s.admin.Resume(s.ctx, "search"))

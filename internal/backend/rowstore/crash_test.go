@@ -159,6 +159,9 @@ func runReplayStep(t *testing.T, s *schedule, replica, leader *testReplica, rand
 func assertEqualReplicas(t *testing.T, actual, expected *testReplica) {
 	t.Helper()
 	assertEqualRows(t, actual.listRows(), expected.listRows())
+	if found := actual.listMalformedKeys(); len(found) > 0 {
+		t.Fatalf("the key %x counts as malformed", found[0])
+	}
 	if a, e := &actual.view.Load().state, &expected.view.Load().state; !bytes.Equal(wire.Marshal(a), wire.Marshal(e)) {
 		t.Fatalf("the state is %+v, expected %+v", a, e)
 	}

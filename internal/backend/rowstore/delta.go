@@ -24,7 +24,7 @@ const (
 	minDeltaRatio      = 4
 )
 
-var errMalformedDelta = errors.New("a delta has a malformed version")
+var errMalformedDelta = errors.New("a delta is malformed")
 
 func isWorthDelta(patch, value []byte) bool {
 	return len(value) >= max(minDeltaValueBytes, minDeltaRatio*len(patch))
@@ -54,7 +54,11 @@ func composeDeltas(dst, older, newer []byte) ([]byte, error) {
 	if olderErr != nil || newerErr != nil {
 		return dst, errMalformedDelta
 	}
-	return schema.ComposePatches(appendDelta(dst, version, nil), olderPatch, newerPatch)
+	composed, err := schema.ComposePatches(appendDelta(dst, version, nil), olderPatch, newerPatch)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", errMalformedDelta, err)
+	}
+	return composed, err
 }
 
 // rowPatcher applies deltas to stored rows.

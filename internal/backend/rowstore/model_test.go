@@ -326,6 +326,9 @@ func TestRewritesKeepTheRowsOfTheModel(t *testing.T) {
 		for _, shard := range m.shards {
 			shard.assertLookups(shard.keys)
 			assertModelRows(t, "the last scan", shard.listRows(), shard.listExpectedRows())
+			if found := shard.listMalformedKeys(); len(found) > 0 {
+				t.Fatalf("the key %x counts as malformed", found[0])
+			}
 		}
 	})
 }

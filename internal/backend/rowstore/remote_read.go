@@ -151,7 +151,7 @@ func (r *remote) Tail(ctx context.Context, after uint64, receive func(change.Pag
 	return ctx.Err()
 }
 
-// remoteReplica implements change.RaftReplica.
+// remoteReplica implements change.RaftReplica and change.InspectableReplica.
 type remoteReplica struct {
 	remote  *remote
 	replica routing.Replica
@@ -169,6 +169,16 @@ func (r *remoteReplica) Name() string { return r.replica.Name }
 
 func (r *remoteReplica) IsLeader() bool {
 	return r.remote.getLeader() == r.replica.Address
+}
+
+var _ change.InspectableReplica = (*remoteReplica)(nil)
+
+func (r *remoteReplica) HasMalformedRow(ctx context.Context, keys change.KeyRange) (bool, error) {
+	call := &streamCall{remote: r.remote, method: methodFindMalformed, request: wire.Marshal(&keys), receive: func([]byte) error { return nil }}
+	_ = call.attempt(ctx, r.replica.Address) // decodeResult returns the error.
+	var found keyList
+	err := call.decodeResult(&found)
+	return len(found) > 0, err
 }
 
 // Compare makes one attempt, so that the caller can turn to another replica if this one is down.

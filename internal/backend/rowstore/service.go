@@ -27,6 +27,8 @@ const (
 	methodReadStored   = "rowstore.read_stored"   // keyList; change.RowPage items
 	methodScanReceipts = "rowstore.scan_receipts" // shardList; change.ReceiptPage items
 	methodCompare      = "rowstore.compare"       // change.Comparison; change.FingerprintPage items; change.ComparisonResult
+	// methodFindMalformed needs cluster version 5.
+	methodFindMalformed = "rowstore.find_malformed" // change.KeyRange; a keyList with at most one key
 )
 
 type sender = func([]byte) error
@@ -61,6 +63,10 @@ func (e *Engine) Register(server *rpc.Server, host *replication.Host) {
 	handleRead(s, methodScanLost, rpc.RightNode, serveLostWrites)
 	handleRead(s, methodReadStored, rpc.RightNode, serveStoredRows)
 	handleRead(s, methodCompare, rpc.RightNode, serveCompare)
+	handleRead(s, methodFindMalformed, rpc.RightNode, func(ctx context.Context, t *table, keys *change.KeyRange, _ sender) (wire.Message, error) {
+		found, err := t.findMalformedKey(ctx, *keys)
+		return &found, err
+	})
 	handleRead(s, methodSplitRanges, rpc.RightNode, func(_ context.Context, t *table, targetBytes *number, _ sender) (wire.Message, error) {
 		ranges, err := t.splitRanges(int64(min(max(*targetBytes, 1), math.MaxInt64)))
 		return &ranges, err

@@ -46,6 +46,8 @@ type Heartbeat struct {
 	IsStopping bool `json:"stopping"`
 	// SupportedVersion is the highest cluster version of the node's release.
 	SupportedVersion clusterversion.Version `json:"supported_version"`
+	// Problem, unless empty, follows the node's name in `status`. It needs cluster version 5.
+	Problem string `json:"problem,omitempty"`
 }
 
 // Description is the State with what only the leader knows.
@@ -63,8 +65,9 @@ type NodeHealth struct {
 	HasReported bool     `json:"reported"`
 	IsStopping  bool     `json:"stopping"`
 	Leads       []uint32 `json:"leads"`
-	// SupportedVersion is that of the last heartbeat.
+	// SupportedVersion and Problem are those of the last heartbeat.
 	SupportedVersion clusterversion.Version `json:"supported_version"`
+	Problem          string                 `json:"problem,omitempty"`
 }
 
 // IsAlive reports whether the node has not timed out.
@@ -168,7 +171,7 @@ func (s *Service) serveHeartbeat(ctx context.Context, _ string, heartbeat Heartb
 	s.mutex.Lock()
 	s.health[heartbeat.Node.Name] = NodeHealth{
 		HasReported: true, IsStopping: heartbeat.IsStopping, Leads: heartbeat.Leads,
-		SupportedVersion: heartbeat.SupportedVersion,
+		SupportedVersion: heartbeat.SupportedVersion, Problem: heartbeat.Problem,
 	}
 	s.mutex.Unlock()
 	current, changed := machine.getImage()

@@ -69,7 +69,7 @@ type Intent struct {
 	// HasTotalDifference is that of the last verify.Report, and outlives a voided LastVerify. It is nil until a verify
 	// has ended in cluster version 3 or later.
 	HasTotalDifference *bool `json:"has_total_difference,omitempty"`
-	// MayLackCopiedRows means that a built-in split ran before clusterversion.V4, and that no verify has passed since.
+	// MayLackCopiedRows means that a built-in split ran before clusterversion.V5, and that no verify has passed since.
 	MayLackCopiedRows bool `json:"may_lack_copied_rows,omitempty"`
 }
 

@@ -53,11 +53,13 @@ func (s *Service) raiseClusterVersion(ctx context.Context, state *State) error {
 	})
 }
 
-// applyClusterVersion voids the verify of a built-in split that reaches version 4. An earlier release may have deleted
-// copied rows after their range was verified.
+// applyClusterVersion voids the verify of a built-in split that reaches version 4 or 5. An earlier release may have lost
+// rows in every replica of a table after their range was verified.
 func (c *Command) applyClusterVersion(state *State) {
-	reachesV4 := state.ClusterVersion < clusterversion.V4 && c.RaiseClusterVersion >= clusterversion.V4
-	if reachesV4 && c.HasBuiltInTables && state.IsStarted {
+	reachesVersion := func(version clusterversion.Version) bool {
+		return state.ClusterVersion < version && c.RaiseClusterVersion >= version
+	}
+	if (reachesVersion(clusterversion.V4) || reachesVersion(clusterversion.V5)) && c.HasBuiltInTables && state.IsStarted {
 		state.voidVerify()
 		state.MayLackCopiedRows = true
 	}

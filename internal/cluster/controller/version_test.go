@@ -34,9 +34,14 @@ func TestVersionWaitsForEachNodeThatMayRunAnOlderRelease(t *testing.T) {
 	}
 }
 
-func TestVersion4VoidsTheVerifyOfABuiltInSplitOnce(t *testing.T) {
+func TestVersions4And5VoidTheVerifyOfABuiltInSplitOnce(t *testing.T) {
+	testVersionVoidsTheVerifyOnce(t, clusterversion.V4)
+	testVersionVoidsTheVerifyOnce(t, clusterversion.V5)
+}
+
+func testVersionVoidsTheVerifyOnce(t *testing.T, version clusterversion.Version) {
 	for _, isBuiltIn := range []bool{true, false} {
-		state := &State{ClusterVersion: clusterversion.V3}
+		state := &State{ClusterVersion: version - 1}
 		state.IsStarted, state.LastVerify = true, &admin.VerifySummary{HasPassed: true}
 		applyCommand := func(command Command) {
 			var err error
@@ -44,7 +49,7 @@ func TestVersion4VoidsTheVerifyOfABuiltInSplitOnce(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		raise := Command{RaiseClusterVersion: clusterversion.V4, HasBuiltInTables: isBuiltIn}
+		raise := Command{RaiseClusterVersion: version, HasBuiltInTables: isBuiltIn}
 		applyCommand(raise)
 		if state.IsVerified() == isBuiltIn || state.MayLackCopiedRows != isBuiltIn {
 			t.Fatalf("the intent is %+v after the upgrade; the tables are built in: %t", state.Intent, isBuiltIn)

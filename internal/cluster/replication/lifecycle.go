@@ -3,6 +3,9 @@ package replication
 import (
 	"context"
 	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
@@ -112,6 +115,28 @@ func (l *loop) createReplica(group uint32, initial membership, onStart func(*rep
 func (l *loop) destroyReplica(r *replica, reason string) {
 	r.group.logger.Info("destroying the replica", "reason", reason)
 	l.deleteReplica(r, false)
+}
+
+// Discard erases the replica, which then catches up as with an empty disk. The caller knows that the other voters are
+// intact. A leader first hands over, if it can.
+func (g *Group) Discard(ctx context.Context, reason string) error {
+	for deadline := time.Now().Add(transferTimeoutTicks * tickInterval); ; {
+		isDiscarded, err := callLoop(ctx, g.host.loop, func() (bool, error) {
+			r := g.replica
+			if r.isStopped {
+				return false, g.newStoppedError()
+			}
+			if r.handleReady(); r.state == raft.StateLeader && time.Now().Before(deadline) && r.transferToSuccessor() {
+				return false, nil
+			}
+			r.loop.discardReplica(r, reason)
+			return true, nil
+		})
+		if err != nil || isDiscarded {
+			return err
+		}
+		time.Sleep(tickInterval / 10)
+	}
 }
 
 // discardReplica leaves a member as if its disk were empty.

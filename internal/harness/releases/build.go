@@ -11,14 +11,15 @@ import (
 	"strings"
 )
 
-// The commits of the releases with the cluster versions 1, 2 and 3.
+// The commits of the releases with the cluster versions 1 to 4.
 const (
 	First  = "16ef26f494b466b9999fad247319f3a5d01a9443"
 	Second = "d7954b1520ff1cfe89a8b349a21833e293454a3d"
 	Third  = "f9125fb3cea41d65e365275ab9db880a52f1711b"
+	Fourth = "d8dd9733eea72558f954c2d54e542fc388d32aec"
 
-	// Previous is the one whose nodes can run beside current ones, on the built-in store.
-	Previous = Third
+	// Previous is the last one. Its nodes can run beside current ones, on the built-in store.
+	Previous = Fourth
 )
 
 // Build writes the binary of a release into outputDirectory and returns its path.

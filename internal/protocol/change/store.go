@@ -96,6 +96,14 @@ type RaftReplica interface {
 	IsLeader() bool
 }
 
+// InspectableReplica is a Replica that can recognize some damage without another replica.
+type InspectableReplica interface {
+	Replica
+	// HasMalformedRow reports whether the replica stores something in keys that no write can have produced.
+	// Compare must not be called for such a range.
+	HasMalformedRow(ctx context.Context, keys KeyRange) (bool, error)
+}
+
 // ServerHashedReplica is a Replica whose rows are converted when they are read.
 type ServerHashedReplica interface {
 	Replica

@@ -20,11 +20,12 @@ type Version uint32
 const (
 	V3 Version = iota + 3
 	V4
+	V5
 
 	// Oldest is the lowest version whose release can run beside this one. Its commands and formats need no Gate.
 	Oldest = V3
 	// Newest is the highest version that this binary supports.
-	Newest = V4
+	Newest = V5
 )
 
 // Gate is one process's knowledge of the cluster version. It can be behind the controller's, and never ahead.

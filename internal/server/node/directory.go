@@ -50,7 +50,10 @@ func (n *node) openDirectory() error {
 			return err
 		}
 	}
-	return n.checkIdentity()
+	if err := n.checkIdentity(); err != nil {
+		return err
+	}
+	return n.markEarlierRows()
 }
 
 func (n *node) getIdentity() (expected identity, path string) {

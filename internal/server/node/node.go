@@ -82,6 +82,8 @@ type node struct {
 
 	// hasKnownFormats means that this release wrote or has read every format in the data directory.
 	hasKnownFormats atomic.Bool
+	// replicaProblem is the state of checkReplicas, or nil if that has nothing to do.
+	replicaProblem atomic.Pointer[string]
 	// fail stops the node with an error.
 	fail context.CancelCauseFunc
 	// closers run in reverse order when the node stops.
@@ -234,7 +236,7 @@ func (n *node) close() error {
 func (n *node) sendHeartbeats(ctx context.Context) {
 	var lastErr error
 	for ctx.Err() == nil {
-		err := n.controller.SendHeartbeat(ctx, controller.Heartbeat{Node: *n.self, Leads: n.listLedGroups()})
+		err := n.controller.SendHeartbeat(ctx, controller.Heartbeat{Node: *n.self, Leads: n.listLedGroups(), Problem: n.getProblem()})
 		if err != nil && lastErr == nil && ctx.Err() == nil {
 			n.logger.Warn("the controller does not answer; the node continues with its last state", "error", err)
 		}

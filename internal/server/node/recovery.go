@@ -76,6 +76,7 @@ func (n *node) startConfirmer(rows *rowstore.Engine) {
 		n.server.Handle(admin.MethodAcceptLoss, rpc.RightAdmin, rpc.ServeJSON(n.confirmer.serveAcceptLoss))
 		n.startLoop(n.confirmer.run)
 		n.startLoop(n.confirmer.checkWithPeers)
+		n.confirmer.startReplicaCheck()
 		n.startLoop(n.confirmer.recordFinishedEpochs)
 		n.startLoop(n.confirmer.recordTotalChanges)
 	}

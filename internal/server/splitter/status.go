@@ -148,6 +148,9 @@ func (s *Service) addNodes(status *admin.Status, o *observation) {
 			for _, group := range health.Leads {
 				node.Leads = append(node.Leads, routing.FormatGroup(group))
 			}
+			if health.Problem != "" {
+				addProblem(status, "node %s %s", node.Name, health.Problem)
+			}
 		} else {
 			addProblem(status, "node %s is down: last heard %s ago", node.Name, health.Silence.Round(time.Second))
 		}

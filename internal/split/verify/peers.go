@@ -31,21 +31,28 @@ func CompareWithPeers(ctx context.Context, topology *change.Topology, log change
 	if peers = slices.Delete(peers, index, index+1); len(peers) == 0 {
 		return nil
 	}
-	// The table stands for the owner of every shard, and without targets no range has to be copied.
-	base := comparer{
-		topology:   &change.Topology{Total: topology.Total, Shards: topology.Shards},
-		owners:     slices.Repeat([]change.LogID{log}, len(topology.Shards)),
-		candidates: map[change.LogID][]change.Replica{log: peers},
-	}
-	isTable := func(target change.Target) bool { return target.Log == log }
-	target := &topology.Targets[slices.IndexFunc(topology.Targets, isTable)]
-	view := base.newReplicaView(target, own, target.Shards)
+	base, view := newPeerComparer(topology, log, own, peers)
 	pacer := rangejob.NewPacer(func() int { return peerRangeCount }, nil)
 	return compareRanges(ctx, store, pacer, func(ctx context.Context, keyRange change.KeyRange) error {
 		c := base
 		c.keyRange = keyRange
 		return c.compareWithCandidates(ctx, view)
 	})
+}
+
+// newPeerComparer returns a comparer whose references are peers, and the view of replica, which are all of one table.
+func newPeerComparer(
+	topology *change.Topology, log change.LogID, replica change.Replica, peers []change.Replica,
+) (comparer, *replicaView) {
+	// The table stands for the owner of every shard, and without targets no range has to be copied.
+	c := comparer{
+		topology:   &change.Topology{Total: topology.Total, Shards: topology.Shards},
+		owners:     slices.Repeat([]change.LogID{log}, len(topology.Shards)),
+		candidates: map[change.LogID][]change.Replica{log: peers},
+	}
+	isTable := func(target change.Target) bool { return target.Log == log }
+	target := &topology.Targets[slices.IndexFunc(topology.Targets, isTable)]
+	return c, c.newReplicaView(target, replica, target.Shards)
 }
 
 // compareRanges calls compare in this process for each range of store, and again for the parts of one that overflows.
