@@ -24,7 +24,7 @@ for name in "$@"; do
 	if [ "$name" = random-power-loss ] && [ ! -x "$binaries/tablesplit-mutation" ]; then
 		go build -o "$binaries/tablesplit-mutation" -tags mutation ./cmd/tablesplit
 	elif [ "$name" = random-upgrade ] && [ ! -x "$binaries/tablesplit-old" ]; then
-		git archive --prefix old/ "${OLD_COMMIT:-f9125fb}" | tar -x -C "$temporary"
+		git archive --prefix old/ "${OLD_COMMIT:-d8dd9733}" | tar -x -C "$temporary"
 		go build -C "$temporary/old" -trimpath -buildvcs=false -o "$binaries/tablesplit-old" ./cmd/tablesplit
 	fi
 done

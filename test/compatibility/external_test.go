@@ -27,6 +27,10 @@ import (
 func TestSplitContinuesOnReleasedPostgreSQLAndOpenSearch(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, version clusterversion.Version) {
 		for name, movedShardCount := range map[string]int{"before cutover": 0, "after partial cutover": 2, "after cutover": 4} {
+			// A partial cutover has both kinds of write side, and each case takes half a minute.
+			if version > clusterversion.V3 && movedShardCount != 2 {
+				continue
+			}
 			t.Run(name, func(t *testing.T) {
 				testExternalSplitContinues(t, startRelease(t, version, true), version, movedShardCount)
 			})

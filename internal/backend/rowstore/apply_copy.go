@@ -25,8 +25,13 @@ func (a *applier) applyChunk(chunk *chunkCommand, path string) error {
 	if a.checkStorage(err); !isIngested {
 		a.checkStorage(a.engine.ingestChunk(path))
 	}
+	// The command has no size of each row. Far fewer samples than its bytes call for mean that they are of wide rows.
+	var weight []byte
+	if meanBytes := int(chunk.rowBytes) / max(len(chunk.samples), 1); meanBytes > 2*sampleBytes {
+		weight = encodeSampleWeight(meanBytes)
+	}
 	for _, key := range chunk.samples {
-		a.buffers.setKey(sampleSpace, key, nil)
+		a.buffers.setKey(sampleSpace, key, weight)
 	}
 	a.rowCount, a.baseRowCount = a.rowCount+int64(chunk.rowCount), a.baseRowCount+int64(chunk.rowCount)
 	a.writtenCount, a.writtenBytes = a.writtenCount+int64(chunk.rowCount), a.writtenBytes+int64(chunk.rowBytes)

@@ -96,6 +96,9 @@ func (a *applier) executeWrite(shard *change.ShardState, write *change.Write) (c
 	if record.IsRow() {
 		a.putRow(new(record.ToRow()), patch, entry, outcome == change.OutcomeCreated)
 		a.countOutcome(outcome)
+		if write.Operation == change.OperationUpdate {
+			a.correctForUpdate(len(write.Key)+len(stored.Value), len(write.Key)+len(record.Value))
+		}
 	}
 	receipt, hasRequest := record.GetReceipt()
 	if hasRequest {

@@ -96,6 +96,19 @@ func (w *chunkWriter) Add(row *change.Row) error {
 	return nil
 }
 
+const (
+	// chunkRowBytes bounds what an sstable adds to a row's key and value.
+	chunkRowBytes = 48
+	// fullChunkBytes leaves room in an attachment for one more row, and for the index.
+	fullChunkBytes = replication.MaxAttachmentBytes - 32<<20
+)
+
+// MeasureChunk implements change.MeasuredChunkWriter. It assumes that the rows do not compress.
+func (w *chunkWriter) MeasureChunk() (byteCount int, isFull bool) {
+	byteCount = int(w.command.rowBytes + chunkRowBytes*w.command.rowCount)
+	return byteCount, byteCount >= fullChunkBytes
+}
+
 func (w *chunkWriter) finishTable() (err error) {
 	if w.writer != nil {
 		err = w.writer.Close()
@@ -119,7 +132,7 @@ func (w *chunkWriter) encodeRequest(chunk *change.Chunk) ([]byte, error) {
 	out := wire.Writer{Buffer: []byte{byte(commandChunk)}}
 	w.command.Encode(&out)
 	w.buffer.data = w.buffer.data[:w.tableBytes]
-	err := w.buffer.Write(binary.BigEndian.AppendUint32(out.Buffer, uint32(len(out.Buffer))))
+	err := w.buffer.Write(binary.BigEndian.AppendUint32(out.Buffer, wire.ToUint32(len(out.Buffer))))
 	w.remote.lastChunkBytes.Store(int64(len(w.buffer.data)))
 	return w.buffer.data, err
 }

@@ -31,7 +31,7 @@ const (
 	journalSpace
 	// overflowSpace: generation (4) | shard (2) | session (16). The value is a receipt.
 	overflowSpace
-	// sampleSpace: row key. There is no value.
+	// sampleSpace: row key. The value is empty, or the size of a wide row (uvarint).
 	sampleSpace
 	// tombstoneSpace: shard (2) | epoch (4) | position (8) | row key. There is no value.
 	tombstoneSpace

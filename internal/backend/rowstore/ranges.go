@@ -3,6 +3,7 @@ package rowstore
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -30,18 +31,46 @@ func isSampled(row *change.Row) bool {
 	return getSampleThreshold(row.Key) < len(row.Key)+len(row.Value)
 }
 
+// encodeSampleWeight returns the value of the sample for a row of rowBytes.
+func encodeSampleWeight(rowBytes int) []byte {
+	if rowBytes <= sampleBytes {
+		return nil
+	}
+	return binary.AppendUvarint(nil, uint64(rowBytes))
+}
+
+// readSampleWeight returns the bytes that the sample at iterator stands for. A row above sampleBytes is always sampled,
+// and stands for itself. A sample from an earlier release or a restored range has no size, so the mean counts for it.
+func (e *estimates) readSampleWeight(iterator *pebble.Iterator) (int64, error) {
+	value, err := iterator.ValueAndErr()
+	if rowBytes, _ := binary.Uvarint(value); rowBytes > 0 {
+		return int64(rowBytes), err
+	}
+	return max(sampleBytes, e.getMeanRowBytes()), err
+}
+
 // updateSample adds or removes the key of a live row. A stream write does not know the row's previous size,
 // so a row that shrinks to less than a third may stay in the sample.
 func (b *writeBuffers) updateSample(row *change.Row) {
 	threshold, size := getSampleThreshold(row.Key), len(row.Key)+len(row.Value)
 	if threshold < size {
-		b.setKey(sampleSpace, row.Key, nil)
+		b.setKey(sampleSpace, row.Key, encodeSampleWeight(size))
 	} else if threshold < 3*size {
 		b.deleteKey(sampleSpace, row.Key)
 	}
 }
 
 func (e *estimates) getMeanRowBytes() int64 { return e.writtenBytes / max(e.writtenCount, 1) }
+
+// correctForUpdate follows the putRow of an update. Its row was counted before, so the mean moves by the row's growth
+// alone. Otherwise one wide row that is updated often would raise the mean to its own size.
+func (e *estimates) correctForUpdate(previousBytes, rowBytes int) {
+	writtenCount, earlierBytes := float64(e.writtenCount), float64(e.writtenBytes-int64(rowBytes))
+	if writtenCount > 1 && e.rowCount > 0 {
+		mean := earlierBytes/(writtenCount-1) + float64(rowBytes-previousBytes)/float64(e.rowCount)
+		e.writtenBytes = int64(math.Round(max(mean, 1) * writtenCount))
+	}
+}
 
 // splitRanges returns consecutive ranges that cover every key, each with about targetBytes of rows.
 func (t *table) splitRanges(targetBytes int64) (rangeList, error) {
@@ -56,14 +85,14 @@ func (t *table) splitRanges(targetBytes int64) (rangeList, error) {
 		}
 		byteCount += size
 	}
-	// A row above sampleBytes is always sampled, and stands for itself.
-	weight, sampleCount := max(sampleBytes, t.view.Load().getMeanRowBytes()), int64(0)
+	current, sampledBytes := t.view.Load(), int64(0)
 	err := visitSpan(t.engine.live, getLiveSpan(sampleSpace, t.id), func(iterator *pebble.Iterator) (bool, error) {
+		weight, err := current.readSampleWeight(iterator)
 		addKey(iterator.Key()[livePrefixBytes:], weight)
-		sampleCount++
-		return true, nil
+		sampledBytes += weight
+		return true, err
 	})
-	if err != nil || targetBytes >= minSamplesPerRange*sampleBytes || sampleCount*weight > maxMeasuredBytes {
+	if err != nil || targetBytes >= minSamplesPerRange*sampleBytes || sampledBytes > maxMeasuredBytes {
 		return ranges, t.engine.fail(err)
 	}
 	layers, err := t.openLayerSnapshot()

@@ -96,7 +96,7 @@ func decodeAndServe[T any, P messagePointer[T]](body []byte, send sender, serve 
 
 func (e export) sendPlan(request *planRequest, send sender) error {
 	bounds := newIteratorOptions(getLiveSpan(sampleSpace, e.table.id), request.KeyRange)
-	ranges, weight := rangeList{request.KeyRange}, uint64(max(sampleBytes, e.view.getMeanRowBytes()))
+	ranges := rangeList{request.KeyRange}
 	var byteCount uint64
 	span := pebble.KeyRange{Start: bounds.LowerBound, End: bounds.UpperBound}
 	if err := visitSpan(e.live, span, func(iterator *pebble.Iterator) (bool, error) {
@@ -105,8 +105,9 @@ func (e export) sendPlan(request *planRequest, send sender) error {
 			ranges[len(ranges)-1].End = boundary
 			ranges, byteCount = append(ranges, change.KeyRange{Start: boundary, End: request.End}), 0
 		}
-		byteCount += weight
-		return len(ranges) <= maxPlannedRanges, nil
+		weight, err := e.view.readSampleWeight(iterator)
+		byteCount += uint64(weight)
+		return len(ranges) <= maxPlannedRanges, err
 	}); err != nil {
 		return e.table.engine.fail(err)
 	}

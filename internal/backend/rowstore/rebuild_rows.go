@@ -19,7 +19,28 @@ const (
 	// rebuildWorkerCount is the concurrent requests of a rebuild. The donor admits as many as it has room for.
 	rebuildWorkerCount = 8
 	keysPerRequest     = 2048
+	// A round remembers fetched keys in 1/fetchedKeysDivisor of Options.MemoryBytes, at keySetEntryBytes beside each key.
+	fetchedKeysDivisor = 64
+	keySetEntryBytes   = 48
 )
+
+// keySet is the keys that a round has fetched. Its export does not change, so a key that many summaries name,
+// as that of a hot row, is fetched once.
+type keySet struct {
+	keys      map[string]struct{}
+	freeBytes int64
+}
+
+// add reports whether the set lacked key. A full set keeps its earlier keys, among which the hot ones are.
+func (s *keySet) add(key []byte) bool {
+	if _, found := s.keys[string(key)]; found {
+		return false
+	}
+	if s.freeBytes -= int64(len(key) + keySetEntryBytes); s.freeBytes >= 0 {
+		s.keys[string(key)] = struct{}{}
+	}
+	return true
+}
 
 // updateRows fetches the copied rows that commands after oldestIndex name, until it reaches the donor's index or
 // the end of the round.
@@ -29,6 +50,7 @@ func (r *rebuild) updateRows(ctx context.Context, donor replication.Donor) error
 		return r.table.engine.fail(err)
 	}
 	deadline := time.Now().Add(donor.RoundDuration())
+	fetched := keySet{keys: map[string]struct{}{}, freeBytes: r.table.scaleToShards(r.table.engine.options.MemoryBytes/fetchedKeysDivisor, 0)}
 	for isFirst := true; r.oldestIndex < donor.Index() && (isFirst || time.Now().Before(deadline)); isFirst = false {
 		encoded, through, err := donor.ReadSummary(ctx, r.oldestIndex)
 		summary := changeSummary{ranges: change.RangeSet{{}}}
@@ -43,7 +65,7 @@ func (r *rebuild) updateRows(ctx context.Context, donor replication.Donor) error
 			r.oldestIndex = donor.Index()
 			return nil
 		}
-		keys := slices.DeleteFunc(summary.keys, func(key []byte) bool { return !r.copied.Contains(key) })
+		keys := slices.DeleteFunc(summary.keys, func(key []byte) bool { return !r.copied.Contains(key) || !fetched.add(key) })
 		workers, workerCtx := errgroup.WithContext(ctx)
 		workers.SetLimit(rebuildWorkerCount)
 		for part := range slices.Chunk(keys, keysPerRequest) {

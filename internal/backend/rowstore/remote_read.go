@@ -85,10 +85,19 @@ func (r *remote) Scan(ctx context.Context, scan *change.Scan, receive func([]cha
 	return result, err
 }
 
+// maxReadRowsBytes is above the widest row. The caller chooses the keys without knowing the sizes of their rows.
+const maxReadRowsBytes = 32 << 20
+
 func (r *remote) ReadRows(ctx context.Context, keys [][]byte) (*change.Patch, error) {
 	var patch change.Patch
 	var result change.ScanResult
-	err := r.streamFromFollower(ctx, methodReadRows, (*keyList)(&keys), &result, change.CollectRowPages(&patch.Rows))
+	collectPage, byteCount := change.CollectRowPages(&patch.Rows), 0
+	err := r.streamFromFollower(ctx, methodReadRows, (*keyList)(&keys), &result, func(item []byte) error {
+		if byteCount += len(item); byteCount > maxReadRowsBytes {
+			return failure.New(failure.TooLarge, "the rows of %d keys have over %d bytes", len(keys), maxReadRowsBytes)
+		}
+		return collectPage(item)
+	})
 	if err != nil {
 		return nil, err
 	}

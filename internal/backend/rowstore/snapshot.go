@@ -37,7 +37,7 @@ type sectionWriter struct {
 }
 
 func (w *sectionWriter) writeSection(kind byte, body []byte) {
-	for _, part := range [][]byte{binary.BigEndian.AppendUint32([]byte{kind}, uint32(len(body))), body} {
+	for _, part := range [][]byte{binary.BigEndian.AppendUint32([]byte{kind}, wire.ToUint32(len(body))), body} {
 		if w.err == nil {
 			var count int
 			count, w.err = w.output.Write(part)

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/backend/search/segment"
+	"github.com/tablesplit/tablesplit/internal/cluster/replication"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 	"github.com/tablesplit/tablesplit/internal/system/admission"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
@@ -40,6 +42,16 @@ func (w *chunkWriter) Add(row *change.Row) error {
 	return w.buffer.builder.Add(row)
 }
 
+// fullChunkBytes leaves room in an attachment for the rows that are not a segment yet. Those have up to
+// segment.MaxCellBytes and one row of 16 MiB, and the dictionaries and postings make them up to six times as large.
+const fullChunkBytes = replication.MaxAttachmentBytes - 11*segment.MaxCellBytes
+
+// MeasureChunk implements change.MeasuredChunkWriter.
+func (w *chunkWriter) MeasureChunk() (byteCount int, isFull bool) {
+	byteCount = len(w.buffer.segments) + w.buffer.builder.GetCellBytes()
+	return byteCount, byteCount >= fullChunkBytes
+}
+
 func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
 	if err := admission.Run(ctx, admission.Bulk, func(*admission.Work) error {
 		w.buffer.finishSegment(segment.FormatV2)
@@ -49,7 +61,7 @@ func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
 	}
 	size := len(w.buffer.segments)
 	body := appendCommand(w.buffer.segments, commandChunk, chunk)
-	body = binary.LittleEndian.AppendUint32(body, uint32(len(body)-size))
+	body = binary.LittleEndian.AppendUint32(body, wire.ToUint32(len(body)-size))
 	w.buffer.segments = body[:size]
 	return w.remote.callMethod(ctx, methodCommitChunk, body, nil)
 }

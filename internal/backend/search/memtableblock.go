@@ -10,6 +10,8 @@ import (
 
 const (
 	maxBlockRows, minBlocksPerMemtable = 1024, 16
+	// maxBlockCellBytes is above a memtable's size. Only a wide default of an added column makes the cells exceed it.
+	maxBlockCellBytes = 2 * segment.MaxCellBytes
 	// maxBlocksPerQuery bounds what one query spends on building blocks for later ones.
 	maxBlocksPerQuery = 2
 )
@@ -98,6 +100,11 @@ func (e *Engine) buildBlock(layout *segment.Layout, p partView, start, end int) 
 	for row, sorted := range p.sortRows(start, end, change.KeyRange{}) {
 		if err := builder.Add(&p.rows[sorted.row]); err != nil {
 			return nil, err
+		}
+		if builder.GetCellBytes() > maxBlockCellBytes {
+			// The rows are searched one by one instead, because the block includes none of them.
+			clear(block.included)
+			return block, nil
 		}
 		block.segmentRows[sorted.row-start] = uint16(row)
 		block.included.Add(sorted.row - start)

@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tablesplit/tablesplit/internal/protocol/wire"
+
 	"github.com/tablesplit/tablesplit/internal/cluster/replication/wal"
 )
 
@@ -120,7 +122,7 @@ func (l *groupLog) appendEntry(entry *pb.Entry, position wal.Position) error {
 	}
 	l.locations = append(l.locations, entryLocation{
 		term: entry.GetTerm(), position: position,
-		size: uint32(len(entry.Data)), checksum: crc32.Checksum(entry.Data, castagnoli),
+		size: wire.ToUint32(len(entry.Data)), checksum: crc32.Checksum(entry.Data, castagnoli),
 	})
 	if reference, found := findAttachment(entry); found {
 		l.attachments = append(l.attachments, loggedAttachment{index, reference})

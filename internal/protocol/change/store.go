@@ -81,6 +81,13 @@ type ChunkWriter interface {
 	Close()
 }
 
+// MeasuredChunkWriter is a ChunkWriter whose chunk can be much larger than its rows, or has a limit.
+type MeasuredChunkWriter interface {
+	ChunkWriter
+	// MeasureChunk returns about the memory of the chunk so far. If isFull, Commit could refuse it after another row.
+	MeasureChunk() (byteCount int, isFull bool)
+}
+
 // Replica reads back what one replica of a store holds.
 type Replica interface {
 	// Name identifies the replica within its store.
@@ -163,6 +170,7 @@ type Source interface {
 	// Scan passes live rows to receive in key order. If it fails, the rows already passed must be discarded.
 	Scan(ctx context.Context, scan *Scan, receive func([]Row) error) (ScanResult, error)
 	// ReadRows returns a Patch with the current state of keys, which are sorted.
+	// It may return TooLarge for several keys, but not for one.
 	ReadRows(ctx context.Context, keys [][]byte) (*Patch, error)
 	// ScanReceipts passes the receipts of shards to receive, in one or more pages of which the last has IsLast.
 	ScanReceipts(ctx context.Context, shards []int, receive func(*ReceiptPage) error) error

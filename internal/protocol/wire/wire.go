@@ -9,6 +9,14 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
+// ToUint32 converts a length or an offset. It panics instead of wrapping, which would store other bytes than were meant.
+func ToUint32(value int) uint32 {
+	if uint64(value) > math.MaxUint32 {
+		panic(fmt.Sprintf("the length or offset %d does not fit in 32 bits", value))
+	}
+	return uint32(value)
+}
+
 // Writer appends fields to Buffer. The zero value is ready to use.
 type Writer struct{ Buffer []byte }
 

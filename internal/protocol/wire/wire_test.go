@@ -70,3 +70,18 @@ func FuzzUnmarshal(f *testing.F) {
 		}
 	})
 }
+
+func TestToUint32PanicsInsteadOfWrapping(t *testing.T) {
+	for value, expectsPanic := range map[int]bool{0: false, 1<<32 - 1: false, 1 << 32: true, -1: true} {
+		func() {
+			defer func() {
+				if hasPanicked := recover() != nil; hasPanicked != expectsPanic {
+					t.Errorf("the conversion of %d panicked: %t, expected %t", value, hasPanicked, expectsPanic)
+				}
+			}()
+			if converted := ToUint32(value); int(converted) != value {
+				t.Errorf("%d was converted to %d", value, converted)
+			}
+		}()
+	}
+}

@@ -96,7 +96,9 @@ func (s *Service) lookUpInSource(ctx context.Context, target *change.Target, fin
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	patch, err := s.Topology.Total.ReadRows(ctx, keys)
-	if err != nil {
+	if middle := len(fingerprints) / 2; middle > 0 && failure.Is(err, failure.TooLarge) {
+		return cmp.Or(s.lookUpInSource(ctx, target, fingerprints[:middle]), s.lookUpInSource(ctx, target, fingerprints[middle:]))
+	} else if err != nil {
 		return err
 	}
 	for _, row := range patch.Rows {

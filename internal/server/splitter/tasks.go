@@ -25,7 +25,7 @@ const (
 	rangesPerBudget = 2 * maxSlotCount
 	// minSlotBytes is the budget per task, whose chunk writers need about 30 MiB however small its range is.
 	minSlotBytes = 64 << 20
-	// maxRangeBytes keeps a range that is all in one shard within the limit of an attachment.
+	// maxRangeBytes lets an ordinary range that is all in one shard fit in an attachment. A task ends a larger one early.
 	maxRangeBytes = 160 << 20
 )
 

@@ -16,7 +16,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/system/admission"
 )
 
-// copyRange scans the task's range once, and commits one chunk to each destination.
+// copyRange scans the task's range once, and commits one chunk of as much as fits to each destination.
 func copyRange(ctx context.Context, topology *change.Topology, task Task, destinations []*destination) (Result, error) {
 	refreshSinks(ctx, destinations)
 	writers := make([]change.ChunkWriter, len(destinations))
@@ -34,14 +34,21 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 			}
 		}
 	}()
+	budget := newChunkBudget(task, writers)
+	// endKey, unless nil, is the first row that the chunks had no room for. Only the scan's end has its snapshots.
+	var endKey []byte
 	result := Result{ShardRowCounts: make([]int64, len(task.Owners))}
 	work := admission.NewWork(ctx, admission.Bulk)
 	addRows := func(rows []change.Row) error {
-		for i := range rows {
+		for i := 0; i < len(rows) && endKey == nil; i++ {
 			if err := work.AddRow(); err != nil {
 				return err
 			}
 			row := &rows[i]
+			if budget.isFull {
+				endKey = bytes.Clone(row.Key)
+				break
+			}
 			if result.RowCount++; result.RowCount%sampleInterval == 0 {
 				result.SampleKeys = append(result.SampleKeys, bytes.Clone(row.Key))
 			}
@@ -50,6 +57,7 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 			for _, index := range indexesByShard[row.Shard] {
 				if d := destinations[index]; d.err == nil && d.target.Keys.Contains(row.Key) {
 					d.err = writers[index].Add(row)
+					budget.measureWriter(index)
 				}
 			}
 		}
@@ -64,6 +72,9 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 	})
 	if err != nil {
 		return Result{}, err
+	}
+	if endKey != nil {
+		scanned.Range.End = endKey
 	}
 	forEachDestination(destinations, func(i int, d *destination) error {
 		// A slow target holds only its own chunk in memory.

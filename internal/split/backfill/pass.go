@@ -146,6 +146,12 @@ func (p *pass) execute(ctx context.Context, task Task) (Result, error) {
 		if taskContext.Err() != nil {
 			p.timeoutCount.Add(1)
 		}
+		// A reconciliation also reads the owners within CommitTimeout.
+		if task.Kind == TaskReconcile && time.Since(start) >= task.CommitTimeout {
+			for name := range task.Targets {
+				p.sinks.recordTimeout(name, task.CommitTimeout)
+			}
+		}
 		return Result{}, fmt.Errorf("%s task: %w", task.Kind, err)
 	}
 	p.timeoutCount.Store(0)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -25,6 +26,8 @@ type comparer struct {
 	referenceIndex int
 	// onlySaves is for SaveBeforeDiscard, which patches nothing, and does not wait for the sink's stream.
 	onlySaves bool
+	// readTimeout, where it is longer, replaces the constant timeout of one replica's read. A range of wide rows can need it.
+	readTimeout time.Duration
 }
 
 func newComparer(topology *change.Topology, keyRange change.KeyRange, owners []change.LogID) *comparer {

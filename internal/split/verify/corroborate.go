@@ -24,7 +24,7 @@ func (c *comparer) corroborate(
 	if len(replicas) < requiredVoteCount || len(patch.Rows) == 0 {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, rangejob.CallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(c.readTimeout, rangejob.CallTimeout))
 	defer cancel()
 	answers := newPatchVote(c.topology.GetStore(owner), patch, len(c.owners), rereadCount).startReads(ctx, replicas)
 
@@ -68,7 +68,7 @@ func (c *comparer) findDisputedKeys(
 	if len(replicas) < requiredVoteCount {
 		return nil, nil
 	}
-	err = tryReplicas(ctx, len(replicas)-1, func(ctx context.Context, offset int) (err error) {
+	err = c.tryReplicas(ctx, len(replicas)-1, func(ctx context.Context, offset int) (err error) {
 		disputed, err = c.compareOwnerReplica(ctx, owner, c.referenceIndex+1+offset, shards, expected)
 		return err
 	})

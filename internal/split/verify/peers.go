@@ -97,7 +97,7 @@ func (c *comparer) compareWithCandidates(ctx context.Context, view *replicaView)
 
 // findDifferingKeys compares view with the reference: on the keys of earlier, or else on the whole range.
 func (c *comparer) findDifferingKeys(ctx context.Context, view *replicaView, earlier []suspect) ([]suspect, error) {
-	ctx, cancel := rangejob.WithStallTimeout(ctx, defaultTimeout)
+	ctx, cancel := rangejob.WithStallTimeout(ctx, max(c.readTimeout, defaultTimeout))
 	defer cancel()
 	if len(earlier) > 0 {
 		return c.recheck(ctx, earlier)

@@ -30,9 +30,10 @@ type Reconciliation struct {
 
 // Reconcile completes keyRange in targets that missed changes (R8). It compares digests with owners, the write side
 // of each shard, and patches only the rows that differ. It needs one reachable replica of each target, and two of an
-// owner that has several.
-func Reconcile(ctx context.Context, topology *change.Topology, owners []change.LogID, keyRange change.KeyRange, targets []StaleTarget, patchTimeout time.Duration) (Reconciliation, error) {
-	p := &patcher{comparer: newComparer(topology, keyRange, owners), timeout: patchTimeout, saved: &savedRows{}}
+// owner that has several. timeout bounds each patch, and each read of a replica.
+func Reconcile(ctx context.Context, topology *change.Topology, owners []change.LogID, keyRange change.KeyRange, targets []StaleTarget, timeout time.Duration) (Reconciliation, error) {
+	p := &patcher{comparer: newComparer(topology, keyRange, owners), timeout: timeout, saved: &savedRows{}}
+	p.readTimeout = timeout
 	err := p.reconcile(ctx, targets)
 	if overflow, ok := errors.AsType[*overflowError](err); ok {
 		return Reconciliation{Remaining: overflow.split(keyRange)}, nil
@@ -118,7 +119,7 @@ func (p *patcher) readAnyOwnerReplica(ctx context.Context, shards []int) (readin
 		reads.Go(func() {
 			c := *p.comparer
 			var expected reading
-			err := tryReplicas(ctx, len(p.candidates[owner]), func(ctx context.Context, index int) (err error) {
+			err := p.tryReplicas(ctx, len(p.candidates[owner]), func(ctx context.Context, index int) (err error) {
 				c.referenceIndex = index
 				expected, err = c.readOwnerRange(ctx, owned, budget)
 				return err
@@ -147,7 +148,7 @@ func (p *patcher) findStaleRows(ctx context.Context, targets []StaleTarget, expe
 	for i, stale := range targets {
 		reads.Go(func() {
 			replicas := orderReplicas(stale.Target.Sink, p.keyRange)
-			errs[i] = tryReplicas(ctx, len(replicas), func(ctx context.Context, index int) (err error) {
+			errs[i] = p.tryReplicas(ctx, len(replicas), func(ctx context.Context, index int) (err error) {
 				view := p.newReplicaView(stale.Target, replicas[index], stale.Shards)
 				found[i], _, err = p.compareReplica(ctx, view, expected, budget)
 				return err
@@ -172,10 +173,10 @@ func isOverflow(err error) bool {
 }
 
 // tryReplicas calls read with each index below replicaCount until one succeeds.
-func tryReplicas(ctx context.Context, replicaCount int, read func(ctx context.Context, index int) error) error {
+func (c *comparer) tryReplicas(ctx context.Context, replicaCount int, read func(ctx context.Context, index int) error) error {
 	var err error = failure.New(failure.Unavailable, "the store has no replica to read")
 	for i := range replicaCount {
-		readContext, cancel := context.WithTimeout(ctx, rangejob.CallTimeout)
+		readContext, cancel := context.WithTimeout(ctx, max(c.readTimeout, rangejob.CallTimeout))
 		err = read(readContext, i)
 		cancel()
 		if err == nil || isOverflow(err) || failure.Is(err, failure.WrongOwner) || ctx.Err() != nil {

@@ -120,26 +120,39 @@ func (p *patcher) patchFromOwner(ctx context.Context, owner change.LogID, suspec
 	keys, _ := listKeys(suspects)
 	for keyCount := firstPatchKeyCount; len(keys) > 0; {
 		keyCount = min(keyCount, len(keys))
-		byteCount := 0
-		for round, pending := 0, keys[:keyCount]; len(pending) > 0; round++ {
-			if round == maxRoundCount {
-				return newDisagreementError(owner, pending)
-			}
-			// The store spreads its reads over its replicas, so another round reaches an intact one.
-			patch, err := p.topology.GetStore(owner).ReadRows(ctx, pending)
-			if err != nil {
-				return fmt.Errorf("read rows from %s: %w", owner, err)
-			}
-			if pending, err = p.corroborate(ctx, owner, patch, min(round, maxRereadCount)); err != nil {
-				return err
-			}
-			p.saveDiscardedWrites(ctx, patch, suspectsByKey)
-			byteCount += p.distributePatch(ctx, patch, targetsByKey)
+		byteCount, err := p.patchKeys(ctx, owner, keys[:keyCount], targetsByKey, suspectsByKey)
+		if failure.Is(err, failure.TooLarge) && keyCount > 1 {
+			keyCount = max(1, keyCount/8)
+			continue
+		} else if err != nil {
+			return err
 		}
 		keys = keys[keyCount:]
 		keyCount = max(1, min(patchBytes*keyCount/max(1, byteCount), 8*keyCount, maxPatchKeyCount))
 	}
 	return nil
+}
+
+// patchKeys reads and distributes the rows of keys, and returns their size.
+func (p *patcher) patchKeys(
+	ctx context.Context, owner change.LogID, keys [][]byte, targetsByKey map[string][]*change.Target, suspectsByKey map[string][]suspect,
+) (byteCount int, err error) {
+	for round := 0; len(keys) > 0; round++ {
+		if round == maxRoundCount {
+			return 0, newDisagreementError(owner, keys)
+		}
+		// The store spreads its reads over its replicas, so another round reaches an intact one.
+		patch, err := p.topology.GetStore(owner).ReadRows(ctx, keys)
+		if err != nil {
+			return 0, fmt.Errorf("read rows from %s: %w", owner, err)
+		}
+		if keys, err = p.corroborate(ctx, owner, patch, min(round, maxRereadCount)); err != nil {
+			return 0, err
+		}
+		p.saveDiscardedWrites(ctx, patch, suspectsByKey)
+		byteCount += p.distributePatch(ctx, patch, targetsByKey)
+	}
+	return byteCount, nil
 }
 
 // distributePatch gives each target its rows of patch, and returns the size of all rows.

@@ -101,3 +101,29 @@ func TestReportSaysWhetherARollbackWouldServeADifference(t *testing.T) {
 		}
 	})
 }
+
+// wideStore has rows so wide that it returns only two of them at a time.
+type wideStore struct{ change.Store }
+
+func (s wideStore) ReadRows(ctx context.Context, keys [][]byte) (*change.Patch, error) {
+	if len(keys) > 2 {
+		return nil, failure.New(failure.TooLarge, "the rows of %d keys are too large", len(keys))
+	}
+	return s.Store.ReadRows(ctx, keys)
+}
+
+func TestRepairReadsFewerRowsIfTheyAreTooLarge(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const missingRowCount = 20
+		cluster := newCopiedCluster(t)
+		for _, row := range cluster.Links["shard/1"].ListRows(0)[:missingRowCount] {
+			cluster.Links["shard/1"].RemoveRow(0, row.Key)
+		}
+		topology := *cluster.Topology
+		topology.Total = wideStore{topology.Total}
+		result, err := verify.RunTask(cluster.Context, &topology, verify.Task{Repair: true})
+		if err != nil || result.RepairedCount != missingRowCount {
+			t.Fatalf("the task repaired %d rows with error %v, expected %d", result.RepairedCount, err, missingRowCount)
+		}
+	})
+}

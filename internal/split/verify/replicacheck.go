@@ -82,14 +82,18 @@ func compareReplicas(ctx context.Context, topology *change.Topology, log change.
 	report := &ReplicaReport{names: names, malformed: map[string]bool{}, outdated: map[string]bool{}, differing: map[[2]string]bool{}}
 	store, pacer := topology.GetStore(log), rangejob.NewPacer(func() int { return checkRangeCount }, nil)
 	return report, compareRanges(ctx, store, pacer, func(ctx context.Context, keyRange change.KeyRange) error {
-		for {
+		for timeout := defaultTimeout; ; {
 			replicas := slices.DeleteFunc(store.ListReplicas(), func(replica change.Replica) bool {
 				return !slices.Contains(names, replica.Name())
 			})
 			if len(replicas) < len(names) {
 				return failure.New(failure.Unavailable, "one of the replicas %v of %s has moved", names, log)
 			}
-			err := report.addRange(ctx, topology, log, keyRange, replicas)
+			start := time.Now()
+			err := report.addRange(ctx, topology, log, keyRange, replicas, timeout)
+			if time.Since(start) >= timeout {
+				timeout *= 2
+			}
 			if err == nil || isOverflow(err) || !wait.Sleep(ctx, checkRetryDelay) {
 				return err
 			}
@@ -99,11 +103,12 @@ func compareReplicas(ctx context.Context, topology *change.Topology, log change.
 
 // addRange compares each pair of the replicas whose rows in keyRange can be read.
 func (r *ReplicaReport) addRange(
-	ctx context.Context, topology *change.Topology, log change.LogID, keyRange change.KeyRange, replicas []change.Replica,
+	ctx context.Context, topology *change.Topology, log change.LogID, keyRange change.KeyRange,
+	replicas []change.Replica, timeout time.Duration,
 ) error {
 	var readable []change.Replica
 	for _, replica := range replicas {
-		isReadable, err := r.inspectReplica(ctx, replica, keyRange)
+		isReadable, err := r.inspectReplica(ctx, replica, keyRange, timeout)
 		if err != nil {
 			return err
 		}
@@ -114,7 +119,7 @@ func (r *ReplicaReport) addRange(
 	for i, replica := range readable {
 		for _, reference := range readable[:i] {
 			c, view := newPeerComparer(topology, log, replica, []change.Replica{reference})
-			c.keyRange = keyRange
+			c.keyRange, c.readTimeout = keyRange, timeout
 			suspects, err := c.findDifferingKeys(ctx, view, nil)
 			if err != nil {
 				return err
@@ -125,12 +130,14 @@ func (r *ReplicaReport) addRange(
 	return nil
 }
 
-func (r *ReplicaReport) inspectReplica(ctx context.Context, replica change.Replica, keyRange change.KeyRange) (isReadable bool, err error) {
+func (r *ReplicaReport) inspectReplica(
+	ctx context.Context, replica change.Replica, keyRange change.KeyRange, timeout time.Duration,
+) (isReadable bool, err error) {
 	inspected, isInspectable := replica.(change.InspectableReplica)
 	if !isInspectable {
 		return true, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	isMalformed, err := inspected.HasMalformedRow(ctx, keyRange)
 	if isMalformed {

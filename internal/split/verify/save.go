@@ -157,7 +157,7 @@ func (p *patcher) readStoredRows(ctx context.Context, view *replicaView, keys []
 	if p.staleStates != nil {
 		replicas = orderReplicas(view.target.Sink, p.keyRange)
 	}
-	err = tryReplicas(ctx, len(replicas), func(ctx context.Context, index int) (err error) {
+	err = p.tryReplicas(ctx, len(replicas), func(ctx context.Context, index int) (err error) {
 		reader, isReadable := replicas[index].(change.RowReplica)
 		if !isReadable {
 			return failure.New(failure.Internal, "replica %s cannot return its rows", replicas[index].Name())

@@ -117,7 +117,7 @@ func (l *Log) Append(record *change.Record) {
 	}
 	out := wire.Writer{Buffer: open.data}
 	record.Encode(&out)
-	open.data, open.ends = out.Buffer, append(open.ends, uint32(len(out.Buffer)))
+	open.data, open.ends = out.Buffer, append(open.ends, wire.ToUint32(len(out.Buffer)))
 	if len(open.data) >= blockBytes {
 		l.sealBlock()
 		if !l.isWriting {

@@ -16,6 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 	"github.com/tablesplit/tablesplit/internal/system/fsutil"
 )
 
@@ -120,7 +121,7 @@ func appendFrame(frame []byte, sealed *block) []byte {
 	}
 	binary.LittleEndian.PutUint64(header[8:], sealed.after)
 	binary.LittleEndian.PutUint32(header[16:], uint32(len(sealed.ends)))
-	binary.LittleEndian.PutUint32(header[20:], uint32(len(payload)))
+	binary.LittleEndian.PutUint32(header[20:], wire.ToUint32(len(payload)))
 	frame = append(frame, payload...)
 	binary.LittleEndian.PutUint64(frame[start:], xxh3.Hash(frame[start+8:]))
 	return frame

@@ -2,6 +2,8 @@ package segment
 
 import (
 	"bytes"
+	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -139,6 +141,10 @@ func (b *Builder) Finish(dst []byte, format Format) []byte {
 		b.groups.write(out, b.layout.recordBytes)
 	}
 	b.Reset()
+	// Every offset within a segment has 31 bits. IsFull keeps a segment far below that.
+	if size := len(arrays.Buffer) - len(dst) + len(b.metadata.Buffer); size > math.MaxInt32 {
+		panic(fmt.Sprintf("the segment has %d bytes; the limit is %d", size, math.MaxInt32))
+	}
 	return finishEncoding(arrays.Buffer, len(dst), format, b.metadata.Buffer)
 }
 

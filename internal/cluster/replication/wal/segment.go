@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 )
 
 // A segment file is a header and then frames, all little-endian:
@@ -39,7 +40,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type Position uint64
 
 func newPosition(segment uint32, offset int) Position {
-	return Position(segment)<<32 + Position(offset)
+	return Position(segment)<<32 + Position(wire.ToUint32(offset))
 }
 
 // Segment returns the sequence number of the segment that holds p.
@@ -81,7 +82,7 @@ func decodeSegmentHeader(path string, data []byte) (segmentHeader, error) {
 // sealFrame fills in the header at the start of frame.
 func sealFrame(frame []byte, salt uint64) {
 	binary.LittleEndian.PutUint64(frame, salt)
-	binary.LittleEndian.PutUint32(frame[8:], uint32(len(frame)-frameHeaderBytes))
+	binary.LittleEndian.PutUint32(frame[8:], wire.ToUint32(len(frame)-frameHeaderBytes))
 	binary.LittleEndian.PutUint32(frame[12:], crc32.Checksum(frame[frameHeaderBytes:], castagnoli))
 }
 
