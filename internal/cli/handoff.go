@@ -45,7 +45,7 @@ func (a *application) newHandoffCommand(isCutover bool) *cobra.Command {
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "only check that it is safe now")
 	if isCutover {
 		command.Flags().BoolVar(&request.RelaxConstraints, "relax-constraints", false,
-			"drop the foreign keys that cannot hold across shards, keeping their definitions, and accept uniqueness per shard")
+			"drop the foreign keys that cannot hold across shards, keeping their definitions, and accept uniqueness, triggers and policies per shard")
 		command.Flags().BoolVar(&request.AcceptUnsupportedQueries, "accept-unsupported-queries", false,
 			"cut over although the proxies have seen SQL that they will then refuse")
 	}

@@ -8,12 +8,13 @@ import (
 
 // isCheckedByTrigger reports whether a statement is a transaction of its own that writes a co-located table. The
 // fence's statement trigger then makes the side check, which the server would otherwise run twice. On the source that
-// trigger checks all shards, so it does not serve a write that is routed to one.
+// trigger checks all shards, so it does not serve a write that is routed to one. A row of another shard gets the same
+// error as a handoff, so a retry has a side check, after which that error is the statement's.
 func (s *session) isCheckedByTrigger(found *subject, chosen destination) bool {
 	u, plan := found.unit, found.plan
 	isCovered := !chosen.side.isSource() ||
 		slices.Equal(chosen.shards, everyShard) && (plan.Kind == route.Keyed || plan.Kind == route.Lookup)
-	return isCovered && plan.Has(route.WritesShard) && !plan.Has(route.GeneratesKey|route.HasSeveralCommands) &&
+	return isCovered && !found.isRetry && plan.Has(route.WritesShard) && !plan.Has(route.GeneratesKey|route.HasSeveralCommands) &&
 		(u.isQuery() || u.needsSync && u.has(executeStep)) && !u.isPartial &&
 		!s.routing.transaction.isOpen() && !s.hasAnyState() && !s.hasSnapshotIsolation()
 }

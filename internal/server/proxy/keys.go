@@ -51,7 +51,7 @@ func (s *session) resolveTarget(found *subject) error {
 	for index, parameter := range routing.parameters {
 		// The server takes its type from its first use, which need not be beside the column that the planner reads it
 		// for.
-		if parameter.IsBinary && parameter.TypeOID == 0 {
+		if parameter.TypeOID == 0 && (parameter.IsBinary || found.plan.IsRepeatedParameter(index)) {
 			routing.parameters[index].TypeOID, found.hasUntypedValue = route.UnsupportedOID, true
 		}
 	}

@@ -33,6 +33,7 @@ func (s *session) retryStatement(subject *subject, err error) error {
 		if err := s.awaitRetry(&held, err); err != nil {
 			return err
 		}
+		subject.isRetry = true
 	}
 }
 
@@ -157,6 +158,9 @@ func (s *session) tryDivided(subject *subject) error {
 	}
 	if err := s.requireUniqueValues(subject, chosen); err != nil {
 		return err
+	}
+	if s.mayHideRowLock(subject, chosen) {
+		return s.sendAndCheckRowLocks(subject, chosen)
 	}
 	return s.sendUnit(subject, chosen)
 }

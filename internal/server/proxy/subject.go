@@ -38,8 +38,10 @@ type subject struct {
 	portal         []byte
 	// hasNamedPortal applies to the Bind. usesPortal means that the unit names the portal of an earlier one.
 	hasNamedPortal, usesPortal bool
-	// hasUntypedValue means that a parameter in binary format has no type yet.
+	// hasUntypedValue means that a parameter's type, which the server infers, is needed and not known yet.
 	hasUntypedValue bool
+	// isRetry means that a side has rejected the statement as it would during a handoff.
+	isRetry bool
 }
 
 func (s *subject) readsSequenceValue() bool {

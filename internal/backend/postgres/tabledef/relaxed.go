@@ -16,7 +16,11 @@ import (
 )
 
 const RelaxAdvice = "`tablesplit cutover --relax-constraints` drops the foreign keys, keeping their definitions, " +
-	"and accepts uniqueness per shard"
+	"and accepts uniqueness, triggers and policies per shard"
+
+const codeAdvice = "restrict each of its statements to the shard key of its row, or to the row's parent or children. " +
+	"`tablesplit cutover --relax-constraints` accepts that it sees one shard, and the proxy then refuses the writes " +
+	"for which it certainly needs more"
 
 // RelaxedConstraints is the total table's record of the constraints that the operator has given up.
 //
@@ -165,8 +169,12 @@ func (r RelaxedConstraints) Check(ctx context.Context, connection *pgx.Conn, gro
 	}
 	problems := CheckConstraintOwners(unrelaxed, connection.Config().User)
 	for _, constraint := range unrelaxed {
-		problems = append(problems, catalog.Problem{BlocksCutover: isCutOver && constraint.IsForeignKey,
-			Message: constraint.String() + ", cannot hold across shards", Fix: RelaxAdvice})
+		problem := catalog.Problem{BlocksCutover: isCutOver && constraint.IsForeignKey,
+			Message: constraint.String() + ", cannot hold across shards", Fix: RelaxAdvice}
+		if constraint.IsCode {
+			problem.BlocksCutover, problem.Fix = true, codeAdvice
+		}
+		problems = append(problems, problem)
 	}
 	relaxed, err := r.list(ctx, connection)
 	for _, constraint := range relaxed {

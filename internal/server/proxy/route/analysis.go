@@ -3,6 +3,7 @@ package route
 import (
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/multigres/multigres/go/common/parser/ast"
 )
@@ -38,6 +39,14 @@ type analysis struct {
 	conflictRefusal, generatedKeyRefusal *Refusal
 	// isExplainOnly marks EXPLAIN without ANALYZE.
 	isExplainOnly bool
+	// prefersSource means that a shard may fail the statement, or run code that the operator has accepted unproved.
+	prefersSource bool
+	// crossShardCode is set if the statement runs code that certainly uses rows of other shards.
+	crossShardCode *CrossShardCode
+	// customEqualities has the comparisons whose = may not be the built-in one.
+	customEqualities []ast.Node
+	inferredTypes    map[typedNode]typeSet
+	proofState
 
 	selectCount, lockingClauseCount, depth int
 	// remainingSteps is shared by the statements of a text.
@@ -74,15 +83,20 @@ func planOversizedText(query *Query) *Plan {
 	return plan
 }
 
-func buildPlan(query *Query, schemas []string, statement lexemes, remainingSteps *int) *Plan {
-	a := &analysis{
+func newAnalysis(query *Query, schemas []string, statement lexemes, remainingSteps *int) *analysis {
+	return &analysis{
 		query: query, catalog: query.catalog, schemas: schemas, lexemes: statement, plan: &Plan{},
-		subqueries: map[*ast.SubLink]*relation{}, rewrites: map[int]rewrite{}, remainingSteps: remainingSteps,
+		subqueries: map[*ast.SubLink]*relation{}, rewrites: map[int]rewrite{}, inferredTypes: map[typedNode]typeSet{},
+		remainingSteps: remainingSteps,
 	}
+}
+
+func buildPlan(query *Query, schemas []string, statement lexemes, remainingSteps *int) *Plan {
+	a := newAnalysis(query, schemas, statement, remainingSteps)
 	if len(statement) == 0 {
 		return a.plan
 	}
-	if refusal := a.tryPlan(); refusal != nil {
+	if refusal := a.tryAnalysis(func(node ast.Stmt) { a.planStatement(node) }); refusal != nil {
 		a.plan = &Plan{IsUnparsed: true}
 		clear(a.rewrites)
 		a.planByWords(summarize(statement), refusal)
@@ -93,11 +107,34 @@ func buildPlan(query *Query, schemas []string, statement lexemes, remainingSteps
 		plan.rewrites = append(plan.rewrites, a.rewrites[index])
 	}
 	plan.describeShape(query.Text, statement)
+	plan.repeatedParameters = listRepeatedParameters(statement)
 	return plan
 }
 
-// tryPlan returns the reason for which the statement has no plan from its parse tree.
-func (a *analysis) tryPlan() (refusal *Refusal) {
+// listRepeatedParameters returns the sorted indexes of the parameters that have several uses.
+func listRepeatedParameters(statement lexemes) (repeated []int) {
+	useCounts := map[int]int{}
+	for _, current := range statement {
+		if current.kind != parameterToken {
+			continue
+		}
+		number, _ := strconv.Atoi(current.text[1:]) // The server rejects a number that overflows.
+		if useCounts[number]++; useCounts[number] == 2 {
+			repeated = append(repeated, number-1)
+		}
+	}
+	slices.Sort(repeated)
+	return repeated
+}
+
+// IsRepeatedParameter reports whether the statement has several uses of the parameter at index, which counts from 0.
+func (p *Plan) IsRepeatedParameter(index int) bool {
+	_, isFound := slices.BinarySearch(p.repeatedParameters, index)
+	return isFound
+}
+
+// tryAnalysis passes the statement's parse tree to analyze, and returns the reason for which either has failed.
+func (a *analysis) tryAnalysis(analyze func(ast.Stmt)) (refusal *Refusal) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			// Any other panic is from a tree that this package does not expect.
@@ -110,7 +147,7 @@ func (a *analysis) tryPlan() (refusal *Refusal) {
 	if err != nil {
 		return errUnparsed
 	}
-	a.planStatement(statement)
+	analyze(statement)
 	return nil
 }
 
@@ -153,6 +190,9 @@ func (a *analysis) addHidden(name string, flags reach) {
 	if flags&(NeedsSource|ReadsShard) != 0 && a.sourceName == "" {
 		a.sourceName = name
 	}
+	if flags&ReadsShard != 0 && a.readerName == "" {
+		a.readerName = name
+	}
 }
 
 // checkCompleteness guards against the parser, which drops the clauses of a query in parentheses that has more outside,
@@ -169,12 +209,13 @@ func (a *analysis) checkCompleteness() {
 			selectCount++
 		case current.matches("for") && next.matches("update", "share", "no", "key"):
 			lockingClauseCount++
-		case current.isName() && next.matches("(") && !previous.matches("into"):
+		case current.isName() && next.matches("(") && !previous.matches("into") && !slices.Contains(a.deferredNames, current.text):
 			a.addHidden(current.text, a.catalog.reach[codeKey{current.text, OnCall}])
 		case current.matches("current_catalog", "current_schema"):
 			a.addHidden(current.text, NeedsSource)
 		}
 	}
+	a.addHidden("an implicit cast", a.catalog.automaticReach)
 	if a.selectCount < selectCount || a.lockingClauseCount < lockingClauseCount {
 		panic(errUnparsed)
 	}
@@ -202,10 +243,15 @@ func (a *analysis) chooseRoute() {
 		}
 		return
 	}
+	if a.prefersSource && !plan.Has(WritesShard|LocksShard) {
+		plan.Flags |= NeedsSource
+	}
 	var refusal *Refusal
 	switch {
+	case a.crossShardCode != nil:
+		refusal = newCrossShardCodeRefusal(a.crossShardCode)
 	case a.hiddenFlags&(WritesShard|LocksShard) != 0:
-		refusal = errHiddenWrite
+		refusal = ErrHiddenWrite
 	case plan.Has(WritesSource) && a.hiddenFlags&WritesSource == 0:
 		refusal = errWritesBothSides
 	case plan.Has(NeedsSource|WritesSource) || a.hiddenFlags&ReadsShard != 0:

@@ -2,6 +2,7 @@ package route
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -77,6 +78,7 @@ type Table struct {
 	// UniqueKeys has the primary key first.
 	UniqueKeys  []UniqueKey
 	ForeignKeys []ForeignKey
+	Cascades    []Cascade
 	// UsesStartTime means that a trigger calls now(). MayReadReference means that a policy may read a reference table.
 	UsesStartTime, MayReadReference bool
 
@@ -110,9 +112,12 @@ const (
 	Relation ObjectKind = iota
 	Function
 	Type
+	Collation
+	// TextSearchObject is a configuration or a dictionary.
+	TextSearchObject
 )
 
-// Object is a relation, function or type of the source, including PostgreSQL's own.
+// Object is a named object of the source, including PostgreSQL's own.
 type Object struct {
 	Kind         ObjectKind
 	Schema, Name string
@@ -137,11 +142,37 @@ type Catalog struct {
 	reach     map[codeKey]reach
 	// usedByGroup has the names in the group's functions and in those that they call. The shards get such objects too.
 	usedByGroup map[codeKey]bool
+	// schemas has every schema with an object, in sorted order.
+	schemas              []string
+	hasMissingTextSearch bool
+	signatureIndex
+
+	crossShardCode []*CrossShardCode
+	// crossShardUses has the worst of those that an event of a co-located table runs, directly or not.
+	crossShardUses map[codeKey]*CrossShardCode
 }
 
-// NewCatalog returns the Catalog of the tables of a group in schema, and takes ownership of them.
+// Definitions is what a Catalog is built from.
+type Definitions struct {
+	// Schema has the group's Tables.
+	Schema     string
+	Tables     []*Table
+	Objects    []Object
+	Code       []Code
+	TableCode  []*TableCode
+	Signatures Signatures
+}
+
+// NewCatalog returns the Catalog of a database that has no overloads and no TableCode.
 func NewCatalog(schema string, tables []*Table, objects []Object, code []Code) *Catalog {
-	c := &Catalog{Schema: schema, tables: map[string]*Table{}, objects: map[objectKey][]Object{}}
+	return BuildCatalog(Definitions{Schema: schema, Tables: tables, Objects: objects, Code: code}, nil)
+}
+
+// BuildCatalog takes ownership of definitions. If any TableCode needs them, it calls readTexts for the SQL of the
+// expressions and bodies with the given IDs.
+func BuildCatalog(definitions Definitions, readTexts func(ids []string) map[string]string) *Catalog {
+	tables := definitions.Tables
+	c := &Catalog{Schema: definitions.Schema, tables: map[string]*Table{}, objects: map[objectKey][]Object{}}
 	for _, table := range tables {
 		c.tables[table.Name] = table
 		if key := table.GetColumn(table.ShardKey); key != nil {
@@ -151,11 +182,20 @@ func NewCatalog(schema string, tables []*Table, objects []Object, code []Code) *
 	for _, table := range tables {
 		table.locators = c.listLocators(table)
 	}
-	for _, object := range objects {
+	schemas := map[string]bool{}
+	for _, object := range definitions.Objects {
 		key := objectKey{object.Kind, object.Name}
-		c.objects[key] = append(c.objects[key], object)
+		c.objects[key], schemas[object.Schema] = append(c.objects[key], object), true
 	}
-	c.computeReach(code)
+	c.schemas = slices.Sorted(maps.Keys(schemas))
+	c.indexSignatures(definitions.Signatures)
+	c.computeReach(definitions.Code)
+	c.findMissingOverloads(definitions.Signatures)
+	c.hasMissingTextSearch = slices.ContainsFunc(definitions.Objects, func(object Object) bool {
+		return object.Kind == TextSearchObject && c.isMissingObject(object)
+	})
+	c.fillTexts(definitions, readTexts)
+	c.analyzeTableCode(definitions.TableCode)
 	return c
 }
 

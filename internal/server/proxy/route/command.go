@@ -196,7 +196,7 @@ func (a *analysis) planBlock() {
 		}
 		body = append(body, readLexemes(lexer{text: text}, nil, len(text))...)
 	}
-	a.planByWords(summarize(body), errHiddenWrite)
+	a.planByWords(summarize(body), ErrHiddenWrite)
 	a.plan.dependsOnHoles = true
 }
 

@@ -54,7 +54,7 @@ func (a *analysis) getCondition(node ast.Node, visible *scope) *condition {
 		if a.isOneEqualsZero(predicate) {
 			return &condition{isDisjunction: true}
 		}
-		if a.isOperator(predicate.Name, "=") {
+		if a.isOperator(predicate.Name, "=") && !slices.Contains(a.customEqualities, ast.Node(predicate)) {
 			return a.getComparison(predicate, visible)
 		}
 	case *ast.SubLink:
@@ -68,6 +68,10 @@ func (a *analysis) getCondition(node ast.Node, visible *scope) *condition {
 			for i, field := range getRowFields(predicate.Testexpr) {
 				result.addEquality(a.getOperand(field, visible), subquery.getOperand(i))
 			}
+			if a.frame != nil && subquery.input != nil {
+				// Only the subquery's rows that equal the tested value matter, as in a correlated EXISTS.
+				subquery.input.addCondition(result)
+			}
 			return result
 		}
 	}
@@ -76,7 +80,7 @@ func (a *analysis) getCondition(node ast.Node, visible *scope) *condition {
 
 // isNeverNull reports whether node is a NOT NULL column, in a statement without the constructs that could add a NULL.
 func (a *analysis) isNeverNull(node ast.Node, visible *scope) bool {
-	if _, isReference := removeParentheses(node).(*ast.ColumnRef); !isReference ||
+	if _, isReference := removeParentheses(node).(*ast.ColumnRef); !isReference || a.frame != nil ||
 		slices.ContainsFunc(a.lexemes[1:], func(l lexeme) bool { return l.matches("join", "select", "using", "values") }) {
 		return false
 	}
@@ -118,11 +122,11 @@ func (a *analysis) getNumberText(node ast.Node) string {
 
 func (a *analysis) combineConditions(predicate *ast.BoolExpr, visible *scope) *condition {
 	result := &condition{isDisjunction: predicate.Boolop == ast.OR_EXPR}
+	hasUnknownChild := false
 	for _, argument := range predicate.Args.Items {
 		switch child := a.getCondition(argument, visible); {
-		case child == nil && result.isDisjunction:
-			return nil
 		case child == nil:
+			hasUnknownChild = true
 		case child.isDisjunction == result.isDisjunction:
 			a.spendSteps(len(child.equalities) + len(child.children))
 			result.equalities = append(result.equalities, child.equalities...)
@@ -130,6 +134,9 @@ func (a *analysis) combineConditions(predicate *ast.BoolExpr, visible *scope) *c
 		default:
 			result.children = append(result.children, child)
 		}
+	}
+	if hasUnknownChild && result.isDisjunction {
+		return nil
 	}
 	return result
 }

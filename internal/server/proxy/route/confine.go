@@ -134,6 +134,9 @@ func (a *analysis) bind(target *occurrence, filter *condition, allowsLookups boo
 }
 
 func (a *analysis) bindLocator(target *occurrence, candidate locator, equalities []equality) *binding {
+	if a.frame != nil && len(candidate.columns) > 1 && joinsConfinedRow(target, candidate, equalities) {
+		return &binding{}
+	}
 	values := make([][]value, len(candidate.columns))
 	for i, column := range candidate.columns {
 		a.spendSteps(len(equalities) / 8)
@@ -171,9 +174,38 @@ func (a *analysis) bindLocator(target *occurrence, candidate locator, equalities
 	return found
 }
 
+// joinsConfinedRow reports whether equalities pair all columns of candidate with those of a locator of one confined row.
+func joinsConfinedRow(target *occurrence, candidate locator, equalities []equality) bool {
+	isPaired := func(own, other tableColumn) bool {
+		return slices.ContainsFunc(equalities, func(current equality) bool {
+			found, isColumn := current.other.getOnlyColumn()
+			return current.tableColumn == own && isColumn && found == other
+		})
+	}
+	for _, current := range equalities {
+		source, isColumn := current.other.getOnlyColumn()
+		if !isColumn || !source.occurrence.isConfined {
+			continue
+		}
+		for _, known := range source.occurrence.table.locators {
+			isJoined := known.hasSameTarget(candidate)
+			for i := 0; isJoined && i < len(known.columns); i++ {
+				isJoined = isPaired(tableColumn{target, candidate.columns[i]}, tableColumn{source.occurrence, known.columns[i]})
+			}
+			if isJoined {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // isConfining reports whether each alternative of other determines a shard when it equals column of candidate.
 func (a *analysis) isConfining(other *operand, candidate locator, column *Column) bool {
 	a.spendSteps(1 + (len(other.values)+len(other.columns))/8)
+	if a.frame != nil && other.hasConstant() {
+		return false // The shard is given, and a constant may name a row of another.
+	}
 	if len(other.values) > 0 && (candidate.target == nil && column.Type == OtherType || !other.hasValuesOf(column)) {
 		return false
 	}

@@ -39,11 +39,12 @@ func (a *analysis) openTable(name *ast.RangeVar, event Event) *relation {
 	if table.ShardKey != "" {
 		result.occurrence = &occurrence{table: table}
 		a.occurrences = append(a.occurrences, result.occurrence)
-	} else if event != OnRead {
+		a.addTableCode(table, event)
+	} else if a.addHidden(tableName, a.catalog.getImplicitReach(tableName)); event != OnRead {
 		a.addHidden(tableName, a.catalog.reach[codeKey{tableName, event}])
 	}
 	for i, column := range table.Columns {
-		result.columns[i].name = column.Name
+		result.columns[i].name, result.columns[i].types = column.Name, typeSet{column.TypeOID}
 		if result.occurrence != nil {
 			result.columns[i].operand = &operand{columns: []tableColumn{{result.occurrence, column}}}
 		}
@@ -127,7 +128,7 @@ func (a *analysis) analyzeFunction(item *ast.RangeFunction, visible *scope) *rel
 			result.isComplete = false
 			break
 		}
-		result.columns = append(result.columns, outputColumn{"unnest", a.getElements(argument, visible)})
+		result.columns = append(result.columns, outputColumn{name: "unnest", operand: a.getElements(argument, visible)})
 	}
 	result.positionCount = len(result.columns)
 	if item.Alias != nil && len(call.Args.Items) == 1 && len(result.columns) == 1 {
@@ -208,7 +209,7 @@ func (a *analysis) joinColumns(join *ast.JoinExpr, left, right *relation) (*rela
 		if join.Jointype == ast.JOIN_FULL {
 			merged = a.uniteOperands(leftOperand, rightOperand)
 		}
-		joined.appendColumns(newRelation("", []outputColumn{{name, merged}}))
+		joined.appendColumns(newRelation("", []outputColumn{{name: name, operand: merged}}))
 	}
 	for _, side := range []*relation{left, right} {
 		rest := *side

@@ -27,6 +27,8 @@ func (a *analysis) getCallOperand(call *ast.FuncCall, visible *scope) *operand {
 	arguments := getItems(call.Args)
 	found, _ := a.findObject(Function, schema, name)
 	switch {
+	case a.frame != nil && slices.Contains(a.deferredNames, name):
+		return a.frame.proof.getResult(a, pendingCall{call, visible})
 	case a.isUnnest(call) && len(arguments) == 1:
 		return a.getElements(arguments[0], visible)
 	case slices.Contains(uniqueFunctions, name):
@@ -111,7 +113,7 @@ var systemColumns = []string{"ctid", "xmin", "xmax", "cmin", "cmax"}
 // addSystemColumn records a column reference that may be to a system column of a table of the group.
 func (a *analysis) addSystemColumn(names []string, visible *scope) {
 	tableName, name := splitName(names)
-	if !slices.Contains(systemColumns, name) {
+	if !slices.Contains(systemColumns, name) && name != "tableoid" {
 		return
 	}
 	for level := visible; level != nil; level = level.parent {
@@ -120,6 +122,8 @@ func (a *analysis) addSystemColumn(names []string, visible *scope) {
 			case tableName != "" && owner.name != tableName:
 			case owner.findColumn(name) != nil:
 				return
+			case name == "tableoid":
+				a.addHidden(name, NeedsSource)
 			case owner.occurrence != nil:
 				a.plan.Flags |= ReadsSystemColumn
 			case owner.flags&ReadsReference != 0:

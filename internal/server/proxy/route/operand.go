@@ -59,6 +59,11 @@ func removeParentheses(node ast.Node) ast.Node {
 func (a *analysis) getOperand(node ast.Node, visible *scope) *operand {
 	a.enter()
 	defer a.leave()
+	if a.frame != nil {
+		if result, isHandled := a.getVariableOperand(removeParentheses(node), visible); isHandled {
+			return result
+		}
+	}
 	switch expression := removeParentheses(node).(type) {
 	case *ast.A_Const:
 		return a.getConstant(expression)
@@ -130,9 +135,10 @@ func (a *analysis) getElements(node ast.Node, visible *scope) *operand {
 	switch array := removeParentheses(node).(type) {
 	case *ast.A_Const, *ast.ParamRef:
 		result := a.getOperand(array, visible)
-		if result != nil {
-			result.values[0].isArray = true
+		if result == nil || len(result.values) == 0 {
+			return nil
 		}
+		result.values[0].isArray = true
 		return result
 	case *ast.TypeCast:
 		if array.TypeName.ArrayBounds != nil {

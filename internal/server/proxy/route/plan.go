@@ -111,6 +111,8 @@ const (
 	NeedsEvaluation
 	// HasSeveralCommands marks a text that is one Statement for the router only. See planWrappedInsert.
 	HasSeveralCommands
+	// RunsUnknownCode means that it runs SQL which the planner cannot see. Only the server can tell what that has locked.
+	RunsUnknownCode
 )
 
 // KeySetting is the setting by which a client names the shard key. A comment does so as /* KeySetting='42' */.
@@ -186,6 +188,8 @@ type Plan struct {
 	arguments    []value
 	settingValue string
 	prepared     *Plan
+	// repeatedParameters is sorted.
+	repeatedParameters []int
 	// dependsOnHoles keeps the plan out of the cache.
 	dependsOnHoles bool
 }

@@ -15,10 +15,12 @@ const (
 	OnInsert
 	OnUpdate
 	OnDelete
+	// OnOperator is a use of an operator, whose name is its symbol.
+	OnOperator
 )
 
-// Code is a function, or a view, rule, policy, trigger, default or cascade of a relation outside the co-located tables.
-// Those have none, because their code runs on the shard, and a cutover is refused if it needs the source.
+// Code is a function, an operator, a type's constraint or cast, or a view, rule, policy, trigger, default, constraint or
+// cascade of a relation outside the co-located tables. Those have TableCode instead.
 type Code struct {
 	// Name has no schema, so objects of one name share their reach.
 	Name  string
@@ -40,7 +42,7 @@ type reach = Flags
 const writeFlags = WritesShard | LocksShard | WritesReference | WritesSource
 
 // opaqueReach is that of code whose statements are unknown. The source's fence refuses its writes of co-located tables.
-const opaqueReach = ReadsShard | NeedsSource | WritesSource
+const opaqueReach = ReadsShard | NeedsSource | WritesSource | RunsUnknownCode
 
 // summary has the names that a body uses, and the flags that follow from its words alone.
 type summary struct {
@@ -75,6 +77,10 @@ func summarize(body lexemes) (result summary) {
 			result.hasDDL = true
 			result.flags |= NeedsSource | WritesSource
 		}
+		if symbol := body.readOperator(i); symbol != "" {
+			// The server divides a+-1 before the sign.
+			result.uses = append(result.uses, codeKey{symbol, OnOperator}, codeKey{strings.TrimRight(symbol, "+-"), OnOperator})
+		}
 		if !current.isName() || previous.matches(".") && body.get(i-2).matches("new", "old") {
 			continue
 		}
@@ -87,6 +93,22 @@ func summarize(body lexemes) (result summary) {
 		}
 	}
 	return result
+}
+
+// readOperator returns the operator that starts at index, or "".
+func (l lexemes) readOperator(index int) (symbol string) {
+	isOperatorPart := func(current lexeme) bool {
+		return current.kind == symbolToken && strings.Contains("+-*/<>=~!@#%^&|`?", current.text)
+	}
+	if previous := l.get(index - 1); isOperatorPart(previous) && previous.end == l[index].start {
+		return ""
+	}
+	for end := index; isOperatorPart(l.get(end)) && (end == index || l[end-1].end == l[end].start); end++ {
+		if symbol += l[end].text; len(symbol) > maxNameBytes {
+			break
+		}
+	}
+	return symbol
 }
 
 func isNotInName(r rune) bool { return !isNotASCII(r) && !isLetter(byte(r)) && !isDigit(byte(r)) }
@@ -179,7 +201,10 @@ func (c *Catalog) evaluateSummary(body summary) reach {
 // getReach returns what a use of any object with the name may do.
 func (c *Catalog) getReach(use codeKey) reach {
 	if use.event == OnCall {
-		return c.reach[use] | getBuiltinFlags(use.name, c.isBuiltin(use.name))
+		return c.reach[use] | c.getBuiltinFlags(use.name)
+	}
+	if use.event == OnOperator {
+		return c.reach[use]
 	}
 	if table := c.tables[use.name]; table != nil {
 		return c.reach[use] | table.getFlags(use.event)
@@ -219,36 +244,11 @@ func getLockFlags(readFlags Flags) (flags Flags) {
 	return flags
 }
 
-func (c *Catalog) isBuiltin(functionName string) bool {
-	found, _ := c.findObject(Function, []string{systemSchema}, functionName)
-	return found != nil
-}
-
-// getBuiltinFlags returns the flags of those of PostgreSQL's functions that depend on their server.
-func getBuiltinFlags(name string, isBuiltin bool) Flags {
-	hasPrefix := func(prefixes ...string) bool {
-		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
-	}
-	switch {
-	case !isBuiltin, hasPrefix("pg_sleep", "pg_typeof", "pg_column_size", "pg_size_", "pg_input_"):
-		return 0
-	case name == "nextval", name == "currval", name == "lastval", name == "setval":
-		return UsesSequence
-	case slices.Contains(startTimeFunctions, name):
-		return UsesStartTime
-	case name == "set_config":
-		return CallsSetConfig
-	case name == "pg_notify":
-		return Notifies | NeedsSource
-	case hasPrefix("pg_advisory", "pg_try_advisory"):
-		return UsesAdvisoryLock | NeedsSource
-	case strings.Contains(name, "_to_xml"), name == "ts_stat", name == "ts_rewrite":
-		return ReadsShard | NeedsSource
-	case hasPrefix("lo_creat", "lo_from", "lo_put", "lo_unlink", "lo_import", "lo_truncate", "lowrite"):
-		return NeedsSource | WritesSource
-	case hasPrefix("pg_", "lo_", "loread", "has_", "to_reg", "current_database", "current_schema", "format_type",
-		"inet_server", "txid_"), strings.HasSuffix(name, "_description"):
-		return NeedsSource
+// getImplicitReach returns what a read of a reference table, or a use of a type, may do to the co-located tables. The
+// shards have the rest of such code, or else the name needs the source anyway.
+func (c *Catalog) getImplicitReach(name string) reach {
+	if flags := c.reach[codeKey{name, OnRead}]; flags&(ReadsShard|UsesAdvisoryLock) != 0 {
+		return flags | NeedsSource
 	}
 	return 0
 }

@@ -12,7 +12,7 @@ var (
 			maxLexemeCount, maxDepth), "Divide it into smaller statements."}
 	errUnparsed = &Refusal{"the proxy cannot parse the statement, which may write or lock a co-located table",
 		"Correct the syntax, or use that of PostgreSQL 17."}
-	errHiddenWrite = &Refusal{
+	ErrHiddenWrite = &Refusal{
 		"a view, function, trigger or DO block writes or locks a co-located table from the source",
 		"Write the co-located table in a statement of its own."}
 	errWritesBothSides = &Refusal{
@@ -55,4 +55,9 @@ func newCopiedValueRefusal(table *Table, key UniqueKey) *Refusal {
 		fmt.Sprintf("COPY FROM gives values to %s (%s), which another shard may have",
 			table.Name, strings.Join(key.Columns, ", ")),
 		"Use INSERT. Or leave the column to its default, and copy each shard key's rows after SET " + KeySetting + "."}
+}
+
+func newCrossShardCodeRefusal(code *CrossShardCode) *Refusal {
+	return &Refusal{fmt.Sprintf("the statement runs %s of table %s, which %s", code.Name, code.Table, code.Reason),
+		"Restrict that code to the shard key of its row, or to the row's parent or children."}
 }

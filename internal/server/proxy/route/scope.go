@@ -21,12 +21,15 @@ type relation struct {
 	occurrence *occurrence
 	// condition is set for a query that returns a row only if some input row satisfies it.
 	condition *condition
+	// input is set for a query that returns one row for each of these rows that satisfies its WHERE.
+	input *scope
 }
 
 type outputColumn struct {
 	name string
 	// operand is nil if the values are unknown.
 	operand *operand
+	types   typeSet
 }
 
 func newRelation(name string, columns []outputColumn) *relation {
@@ -128,21 +131,29 @@ func (s *scope) findCTE(name string) *relation {
 	return nil
 }
 
-// resolveColumn returns nil for a column that is unknown. The server rejects a name that is ambiguous.
+// resolveColumn returns nil for a column that is unknown.
 func (s *scope) resolveColumn(names []string) *operand {
+	if column := s.findColumn(names); column != nil {
+		return column.operand
+	}
+	return nil
+}
+
+// findColumn returns nil for a name that is unknown. The server rejects one that is ambiguous.
+func (s *scope) findColumn(names []string) *outputColumn {
 	tableName, name := splitName(names)
 	if len(names) > 1 {
 		owner := s.findRelation(tableName)
 		if owner == nil || name == "" || len(names) > 2 && s.countRelations(tableName) > 1 {
 			return nil
 		}
-		return (&scope{items: []*relation{owner}}).resolveColumn([]string{name})
+		return owner.findColumn(name)
 	}
 	for ; s != nil; s = s.parent {
 		isOpen := false
 		for _, item := range s.items {
 			if column := item.findColumn(name); column != nil {
-				return column.operand
+				return column
 			}
 			isOpen = isOpen || item.isOpen
 		}

@@ -45,7 +45,7 @@ func (a *analysis) analyzeWith(with *ast.WithClause, outer *scope) *scope {
 	for _, item := range with.Ctes.Items {
 		cte := item.(*ast.CommonTableExpr)
 		name := a.getName(cte.Ctename)
-		result := a.analyzeQuery(cte.Ctequery, level).rename(name, a.getNames(cte.Aliascolnames))
+		result := a.analyzeCTE(cte, with.Recursive, level).rename(name, a.getNames(cte.Aliascolnames))
 		result.flags = 0 // A locking clause does not apply to a CTE.
 		if cte.SearchClause != nil || cte.CycleClause != nil {
 			result.isOpen, result.isComplete = true, false
@@ -77,6 +77,9 @@ func (a *analysis) analyzeSelect(statement *ast.SelectStmt, outer *scope) *relat
 		level.addCondition(filter)
 		if !a.mayAggregate(statement, level) {
 			result.condition = filter
+			if statement.LimitCount == nil && statement.LimitOffset == nil && len(getItems(statement.DistinctClause)) == 0 {
+				result.input = level
+			}
 		}
 		for _, item := range level.items {
 			result.flags |= item.flags
@@ -143,9 +146,17 @@ func (a *analysis) addLocks(clause *ast.LockingClause, result *relation, level *
 		}
 	}
 	a.plan.Flags |= getLockFlags(flags)
+	a.locksReference = a.locksReference || flags&ReadsReference != 0
 }
 
 func (a *analysis) analyzeValues(rows []ast.Node, level *scope) *relation {
+	if cells := rows[0].(*ast.NodeList).Items; a.frame != nil && len(rows) == 1 && slices.ContainsFunc(cells, isExpansion) {
+		targets := &ast.NodeList{}
+		for _, cell := range cells {
+			targets.Items = append(targets.Items, &ast.ResTarget{Val: cell})
+		}
+		return a.analyzeTargets(targets, level)
+	}
 	a.walk(rows, level)
 	result := newRelation("", make([]outputColumn, len(rows[0].(*ast.NodeList).Items)))
 	for i := range result.columns {
@@ -155,7 +166,7 @@ func (a *analysis) analyzeValues(rows []ast.Node, level *scope) *relation {
 				operands[rowIndex] = a.getOperand(cells[i], level)
 			}
 		}
-		result.columns[i] = outputColumn{"column" + strconv.Itoa(i+1), a.uniteOperands(operands...)}
+		result.columns[i] = outputColumn{name: "column" + strconv.Itoa(i+1), operand: a.uniteOperands(operands...)}
 	}
 	if slices.ContainsFunc(rows, func(row ast.Node) bool {
 		return slices.ContainsFunc(row.(*ast.NodeList).Items, isExpansion)
@@ -168,9 +179,10 @@ func (a *analysis) analyzeValues(rows []ast.Node, level *scope) *relation {
 // uniteRelations is right for INTERSECT and EXCEPT too, whose rows are among those of the union.
 func (a *analysis) uniteRelations(left, right *relation) *relation {
 	result := left.rename("", nil)
-	result.condition, result.flags = nil, left.flags|right.flags
+	result.condition, result.input, result.flags = nil, nil, left.flags|right.flags
 	for i := range result.columns {
 		result.columns[i].operand = a.uniteOperands(left.getOperand(i), right.getOperand(i))
+		result.columns[i].types = nil
 	}
 	return result
 }
@@ -193,7 +205,8 @@ func (a *analysis) analyzeTargets(targets *ast.NodeList, level *scope) *relation
 		if name == "" {
 			name = a.getColumnName(target.Val)
 		}
-		result.appendColumns(newRelation("", []outputColumn{{name, a.getOperand(target.Val, level)}}))
+		column := outputColumn{name, a.getOperand(target.Val, level), a.inferColumnTypes(target.Val, level)}
+		result.appendColumns(newRelation("", []outputColumn{column}))
 		result.isOpen = result.isOpen || name == ""
 	}
 	return result
@@ -223,6 +236,11 @@ func (a *analysis) expandStar(node ast.Node, level *scope) []*relation {
 		if owner := level.findRelation(tableName); owner != nil &&
 			(len(reference.Fields.Items) == 2 || level.countRelations(tableName) == 1) {
 			return []*relation{owner}
+		}
+	}
+	if fields, isIndirect := removeParentheses(node).(*ast.A_Indirection); isIndirect && a.frame != nil {
+		if row := a.getRow(fields.Arg, level); row != nil && len(fields.Indirection.Items) == 1 {
+			return []*relation{row}
 		}
 	}
 	return []*relation{{isOpen: true}}

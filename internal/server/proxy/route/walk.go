@@ -37,7 +37,12 @@ func (a *analysis) visitNodes(tree reflect.Value, visit func(ast.Node) bool) {
 // walk analyzes the subqueries, functions and types in an expression. It must precede getOperand and getCondition,
 // and be called once for each expression.
 func (a *analysis) walk(expression any, visible *scope) {
+	var typedNodes []ast.Node
 	a.visitNodes(reflect.ValueOf(expression), func(node ast.Node) bool {
+		switch node.(type) {
+		case *ast.A_Expr, *ast.FuncCall, *ast.SubLink, *ast.SortBy, *ast.TypeCast, *ast.CollateClause:
+			typedNodes = append(typedNodes, node)
+		}
 		switch node := node.(type) {
 		case *ast.A_Const, *ast.ParamRef:
 			return false
@@ -55,14 +60,15 @@ func (a *analysis) walk(expression any, visible *scope) {
 		case *ast.RangeVar:
 			panic(errUnparsed)
 		case *ast.ColumnRef:
-			a.checkColumnName(node, visible)
-			return false
+			a.checkColumnName(node, visible) // Its subscripts are among its children.
 		case *ast.A_Indirection:
 			for _, name := range a.getNames(node.Indirection) {
 				a.addHidden(name, a.catalog.reach[codeKey{name, OnCall}])
 			}
 		case *ast.FuncCall:
-			a.addCall(node)
+			if !a.deferCall(node, visible) {
+				a.addCall(node)
+			}
 		case *ast.TypeName:
 			a.addType(node)
 		case *ast.CurrentOfExpr:
@@ -70,6 +76,9 @@ func (a *analysis) walk(expression any, visible *scope) {
 		}
 		return true
 	})
+	for _, node := range slices.Backward(typedNodes) {
+		a.checkObjects(node, visible)
+	}
 }
 
 // flattenChain makes one node of a chain of AND or of OR, which the parser nests to the left.
@@ -132,6 +141,7 @@ func (a *analysis) addCall(call *ast.FuncCall) {
 	flags := a.catalog.getReach(codeKey{name, OnCall})
 	if found == nil {
 		found, _ = a.findObject(Type, schema, name) // A cast can be written as a call.
+		flags |= a.catalog.getImplicitReach(name)
 	}
 	switch {
 	case found == nil && schema != systemSchema: // It is temporary, or newer than the catalog.
@@ -163,14 +173,7 @@ func (a *analysis) addSequence(arguments []ast.Node) bool {
 		return false
 	}
 	literal := a.lexemes[index]
-	text, _ := decodeString(literal.text, false)
-	var names []string
-	for _, part := range readLexemes(lexer{text: text}, nil, len(text)) {
-		if part.isName() {
-			names = append(names, part.text)
-		}
-	}
-	schema, name := splitName(names)
+	schema, name := splitName(readNames(literal.text))
 	if found, _ := a.findObject(Relation, schema, name); found == nil || !found.IsInGroup {
 		return false
 	}
@@ -191,6 +194,9 @@ func findStringMarker(node ast.Node) int {
 func (a *analysis) addType(typeName *ast.TypeName) {
 	schema, name := splitName(a.getNames(typeName.Names))
 	found, _ := a.findObject(Type, schema, name)
+	if a.catalog.tables[name] == nil {
+		a.addHidden("the type "+name, a.catalog.getImplicitReach(name))
+	}
 	switch {
 	case found == nil:
 	case found.Schema == a.catalog.Schema && a.catalog.tables[name] != nil:

@@ -85,9 +85,15 @@ func (a *analysis) analyzeInsert(statement *ast.InsertStmt, outer *scope) *relat
 			a.openTable(statement.Relation, OnUpdate)
 		}
 		if target.occurrence != nil {
+			if conflict.Action == ast.ONCONFLICT_UPDATE {
+				a.addTableCode(target.occurrence.table, OnUpdate)
+			}
 			a.addConflictLookups(target.occurrence.table, conflict.Infer, inserted)
 		}
 		excluded := &relation{name: "excluded", isOpen: true}
+		for _, column := range target.columns {
+			excluded.columns = append(excluded.columns, outputColumn{name: column.name, types: column.types})
+		}
 		conflictLevel := a.mergeScopes(outer, level, &scope{named: []*relation{excluded}})
 		a.walk([]any{conflict.Infer, conflict.WhereClause}, conflictLevel)
 		a.analyzeAssignments(getItems(conflict.TargetList), target, conflictLevel)
@@ -195,6 +201,8 @@ func (a *analysis) analyzeMerge(statement *ast.MergeStmt, outer *scope) *relatio
 		a.walk(action.Condition, visible)
 		if event, isWrite := mergeEvents[action.CommandType]; isWrite && target.occurrence == nil {
 			a.openTable(statement.Relation, event)
+		} else if isWrite {
+			a.addTableCode(target.occurrence.table, event)
 		}
 		a.analyzeMergeAction(action, target, visible)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route/catalogquery"
 )
 
 const (
@@ -45,6 +46,8 @@ type Source struct {
 	Interrupt context.CancelFunc
 	// writeLockReads limits the server to one read of pg_locks at a time.
 	writeLockReads batcher[[]writeLocks]
+	// routingLoader belongs to the Catalog's running read.
+	routingLoader catalogquery.Loader
 
 	Ownership    *OwnershipGuard
 	Catalog      *Catalog
@@ -53,7 +56,7 @@ type Source struct {
 
 // Open returns a Source without connecting.
 func Open(options Options) (*Source, error) {
-	s := &Source{options: options}
+	s := &Source{options: options, routingLoader: catalogquery.Loader{Group: options.Group, MetadataSchema: options.MetadataSchema}}
 	s.lifetime, s.Interrupt = context.WithCancel(context.Background())
 	config := options.Database.Copy()
 	config.MaxConns, config.AfterConnect = connectionCount, s.recordPrimary

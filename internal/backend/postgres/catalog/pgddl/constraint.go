@@ -24,6 +24,8 @@ type GlobalConstraint struct {
 	ObjectName string
 	// MissingGrant has the statements that let the session add the foreign key, unless it can.
 	MissingGrant string
+	// IsCode marks a trigger, policy, default or check. Its Name has its kind too, and its Definition is a description.
+	IsCode bool `db:"-"`
 }
 
 // globalConstraintsQuery takes the name of the shard key as $2, and the OIDs of the group's co-located and reference
@@ -69,10 +71,14 @@ LEFT JOIN pg_constraint c ON conrelid = r.oid AND conindid = indexrelid AND cont
 ORDER BY 4 DESC, 1, 2`
 
 // ListGlobalConstraints returns the constraints on the co-located tables, or that refer to one, that cannot hold across
-// shards.
+// shards, and the code of those tables that a shard cannot run alone.
 func (g Group) ListGlobalConstraints(ctx context.Context, connection *pgx.Conn) (constraints []GlobalConstraint, err error) {
 	err = pgtable.WithPortableOutput(ctx, connection, func() error {
-		constraints, err = g.queryGlobalConstraints(ctx, connection)
+		if constraints, err = g.queryGlobalConstraints(ctx, connection); err != nil {
+			return err
+		}
+		code, err := g.queryCrossShardCode(ctx, connection)
+		constraints = append(constraints, code...)
 		return err
 	})
 	return constraints, err
@@ -103,6 +109,9 @@ func (g Group) queryTableConstraints(
 }
 
 func (c GlobalConstraint) String() string {
+	if c.IsCode {
+		return c.Definition
+	}
 	return fmt.Sprintf("constraint %q on %s, %s", c.Name, c.Table, c.Definition)
 }
 

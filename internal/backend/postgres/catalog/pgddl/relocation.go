@@ -133,11 +133,19 @@ func (r *relocation) rewriteSourceObjects(objects []object) []object {
 	return rewritten
 }
 
+// isBoundToOneShard reports whether o is an operator or a cast of a whole database whose function has moved, and so
+// would serve every shard with the rows of one. The proxy sends its uses to the source.
+func isBoundToOneShard(o object) bool {
+	return (strings.HasPrefix(o.Address, "OPERATOR ") || strings.HasPrefix(o.Address, "CAST ")) &&
+		!strings.Contains(o.Address, schemaPlaceholder) && strings.Contains(o.Definition, schemaPlaceholder)
+}
+
 // rewriteBlueprint returns b for tables in any other schema than the source's.
 func (r *relocation) rewriteBlueprint(b *Blueprint) *Blueprint {
 	moved := *b
 	moved.relocation, moved.relocated = r, nil
 	moved.sharedObjects, moved.tableObjects = r.rewriteSourceObjects(b.sharedObjects), r.rewriteSourceObjects(b.tableObjects)
+	moved.sharedObjects = slices.DeleteFunc(moved.sharedObjects, isBoundToOneShard)
 	moved.dependencies.references, moved.privileges = slices.Clone(b.dependencies.references), slices.Clone(b.privileges)
 	for index, original := range b.dependencies.references {
 		moved.dependencies.references[index].Identity = r.rewriteSourceText(original.Identity)

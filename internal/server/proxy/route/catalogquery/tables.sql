@@ -69,6 +69,9 @@ SELECT json_agg(json_build_object(
     SELECT json_agg(json_build_object('Columns', columns, 'Parent', parent, 'ParentColumns', parent_columns)
       ORDER BY conname)
     FROM foreign_keys WHERE conrelid = tables.oid AND convalidated),
+  'Cascades', (
+    SELECT json_agg(json_build_object('Child', child.relname, 'Event', CASE confdeltype WHEN 'c' THEN 4 ELSE 3 END))
+    FROM pg_constraint JOIN tables child ON child.oid = conrelid WHERE confrelid = tables.oid AND confdeltype NOT IN ('a', 'r')),
   -- The one argument of the trigger that `prepare` adds is the name of a foreign key.
   'KeySourceColumns', (
     SELECT columns FROM pg_trigger JOIN foreign_keys ON conrelid = tgrelid

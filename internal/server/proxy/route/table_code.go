@@ -1,0 +1,174 @@
+package route
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// A shard runs the triggers, policies, defaults and checks of its tables on its own rows alone. That equals what one
+// server does if each of their statements is confined, as defined for occurrence, by the row that the code runs for.
+// The planner proves this for each TableCode, and lists the rest as CrossShardCode.
+
+// TableCode is a trigger, policy, default or constraint of a co-located table, or of one of its partitions.
+type TableCode struct {
+	// Name is for messages, as in `trigger "count_items"`. Relation is the table or the partition.
+	Name, Table, Relation string
+	// ID is the Name of the Code that has the relations and functions which it names.
+	ID     string
+	Events []Event
+	// Expression is SQL in which the row's columns are visible. It is "" for a trigger, and if it could not be deparsed.
+	Expression string
+	IsPolicy   bool
+
+	// FunctionSchema and Function name a trigger's function, and Arguments are its TG_ARGV.
+	FunctionSchema, Function string
+	Arguments                []string
+	TransitionTables         []string
+	IsBefore                 bool
+}
+
+// Cascade is the write of Child that a foreign key adds to a delete.
+type Cascade struct {
+	Child string
+	Event Event
+}
+
+// CrossShardCode is one reason for which a TableCode may do something else on a shard than on one server.
+type CrossShardCode struct {
+	*TableCode
+	// Reason completes a sentence whose subject is the code.
+	Reason string
+	// IsCertain means that it has a statement on rows of any shard. Otherwise the planner cannot tell what it does, or
+	// the difference depends on the other clients, as for an advisory lock.
+	IsCertain bool
+}
+
+// ListCrossShardCode returns the code for which a cutover needs the operator's consent.
+func (c *Catalog) ListCrossShardCode() []*CrossShardCode { return c.crossShardCode }
+
+// tableCodeFlags has what a statement of a TableCode needs for the planner to parse it.
+const tableCodeFlags = ReadsShard | UsesAdvisoryLock | WritesSource
+
+// fillTexts gives their SQL to the expressions and routines that analyzeTableCode may parse.
+func (c *Catalog) fillTexts(definitions Definitions, readTexts func(ids []string) map[string]string) {
+	needed := map[string]*string{}
+	for _, code := range definitions.TableCode {
+		if code.Function == "" && code.Expression == "" && c.reach[codeKey{code.ID, OnCall}]&tableCodeFlags != 0 {
+			needed[code.ID] = &code.Expression
+		}
+	}
+	for _, routine := range definitions.Signatures.Routines {
+		if routine.ID != "" && routine.isOnShards && c.reach[codeKey{routine.Name, OnCall}]&tableCodeFlags != 0 {
+			needed[routine.ID] = &routine.Body
+		}
+	}
+	if len(needed) == 0 {
+		return
+	}
+	texts := readTexts(slices.Sorted(maps.Keys(needed)))
+	for id, text := range needed {
+		*text = texts[id]
+	}
+}
+
+// analyzeTableCode sets crossShardCode and crossShardUses. It follows computeReach.
+func (c *Catalog) analyzeTableCode(code []*TableCode) {
+	uses, found := map[codeKey][]codeKey{}, map[codeKey]*CrossShardCode{}
+	for _, current := range code {
+		table := c.tables[current.Table]
+		if table == nil || c.reach[codeKey{current.ID, OnCall}]&tableCodeFlags == 0 {
+			continue
+		}
+		proof := &confinementProof{catalog: c, code: current, table: table, uses: map[codeKey]bool{}}
+		proof.prove()
+		c.crossShardCode = append(c.crossShardCode, proof.violations...)
+		for _, event := range current.Events {
+			key := codeKey{table.Name, event}
+			uses[key] = slices.AppendSeq(uses[key], maps.Keys(proof.uses))
+			for _, violation := range proof.violations {
+				found[key] = chooseWorse(found[key], violation)
+			}
+		}
+	}
+	for _, table := range c.tables {
+		for _, cascade := range table.Cascades {
+			key := codeKey{table.Name, OnDelete}
+			uses[key] = append(uses[key], codeKey{cascade.Child, cascade.Event})
+		}
+	}
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
+		for user, used := range uses {
+			for _, key := range used {
+				if worse := chooseWorse(found[user], found[key]); worse != found[user] {
+					found[user], hasChanged = worse, true
+				}
+			}
+		}
+	}
+	c.crossShardUses = found
+}
+
+// chooseWorse returns the one that restricts a statement more. Either can be nil.
+func chooseWorse(first, second *CrossShardCode) *CrossShardCode {
+	getRank := func(code *CrossShardCode) int {
+		switch {
+		case code == nil:
+			return 0
+		case !code.IsCertain:
+			return 1
+		case !code.IsPolicy:
+			return 2
+		}
+		return 3
+	}
+	if getRank(second) > getRank(first) {
+		return second
+	}
+	return first
+}
+
+// addTableCode records that the statement runs the code of a co-located table for event.
+func (a *analysis) addTableCode(table *Table, event Event) {
+	for _, key := range []codeKey{{table.Name, OnRead}, {table.Name, event}} {
+		if a.frame != nil {
+			a.frame.proof.uses[key] = true
+		}
+		switch code := a.catalog.crossShardUses[key]; {
+		case code == nil:
+		case !code.IsCertain:
+			a.prefersSource = true
+		case code.IsPolicy:
+			// A named shard key must not hide rows from a policy.
+			a.hiddenFlags, a.crossShardCode = a.hiddenFlags|ReadsShard|NeedsSource, code
+		default:
+			a.hiddenFlags, a.crossShardCode = a.hiddenFlags|ReadsShard, cmp.Or(a.crossShardCode, code)
+		}
+	}
+}
+
+// newLocalRow returns a relation whose rows are those of table that the shard has.
+func newLocalRow(table *Table, name string) *relation {
+	row, result := &occurrence{table: table, isConfined: true}, newRelation(name, nil)
+	for _, column := range table.Columns {
+		result.appendColumns(newRelation("", []outputColumn{{column.Name, row.getOperand(column), typeSet{column.TypeOID}}}))
+	}
+	return result
+}
+
+// mayRepeatInOtherShard reports whether a new row's value of column says nothing about the shard of a row that has it.
+// Before its row is stored, a trigger looks for a unique value in order to avoid it.
+func (c *Catalog) mayRepeatInOtherShard(table *Table, column *Column) bool {
+	if column.IsGenerated || len(table.UniqueKeys) > 0 && slices.Contains(table.UniqueKeys[0].Columns, column.Name) {
+		return false
+	}
+	for _, other := range c.tables {
+		for _, candidate := range other.locators {
+			if !candidate.isOwn && (slices.Contains(candidate.columns, column) || slices.Contains(candidate.targetColumns, column)) {
+				return false
+			}
+		}
+	}
+	return true
+}
