@@ -99,6 +99,7 @@ func TestCheckListsEveryProblemAtOnce(t *testing.T) {
 	)
 	s.assertFailures(
 		cluster,
+		"may use rows of another shard key",
 		"GRANT SET ON PARAMETER",
 		`" REPLICATION`,
 		"CREATE EXTENSION moddatetime",
