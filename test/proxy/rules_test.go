@@ -335,10 +335,9 @@ func TestRoutingRules(t *testing.T) {
 		for _, refused := range []string{
 			"ALTER TABLE shipments RENAME weight TO mass", "ALTER TABLE events ADD noise float8 DEFAULT random()",
 			"ALTER TABLE shipments ALTER weight TYPE int4", "DROP TABLE events", "ALTER TABLE events DROP account_id CASCADE",
-			"ALTER TABLE shipments ADD number serial", "CREATE UNIQUE INDEX ON events (shipment_id)",
+			"ALTER TABLE shipments ADD number serial", "CREATE UNIQUE INDEX ON events (amount) WHERE amount < 0",
 			"CREATE UNIQUE INDEX CONCURRENTLY ON events (shipment_id)", "ALTER TYPE stage RENAME VALUE 'new' TO 'fresh'",
 			"ALTER TABLE shipments DISABLE TRIGGER USER", "ALTER TABLE events ADD note int8 REFERENCES notes",
-			"REVOKE ALL ON shipments FROM guest", "REVOKE ALL ON ALL TABLES IN SCHEMA public FROM guest",
 			"ALTER TABLE shipments DROP history; ALTER TABLE shipments ADD history int",
 		} {
 			client.run(refused+" => TS005", "BEGIN", "INSERT INTO notes VALUES (4, 0)", refused+" => TS005", "COMMIT => ROLLBACK")

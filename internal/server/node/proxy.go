@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -11,13 +12,13 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/migrate"
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/server/proxy"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
-	"github.com/tablesplit/tablesplit/internal/table/schema"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
@@ -72,13 +73,35 @@ func (n *node) startProxy() error {
 			return n.proxy.ListWaits(), nil
 		}))
 	go n.proxy.Serve(listener)
+	go n.announceCommandsToProxy()
 	return nil
+}
+
+// announceCommandsToProxy reports each step of a command, because a migration or a start creates types on the shards.
+func (n *node) announceCommandsToProxy() {
+	type step struct {
+		generation          uint64
+		isActive, isDecided bool
+	}
+	for last := (step{}); ; {
+		state, changed := n.controller.GetState()
+		operation := state.GetOperation()
+		if current := (step{state.LastGeneration, operation != nil, operation != nil && operation.IsDecided}); current != last {
+			last = current
+			n.proxy.RecordCatalogChange()
+		}
+		select {
+		case <-changed:
+		case <-n.ctx.Done():
+			return
+		}
+	}
 }
 
 // addProxyShards describes the table group, and where its shards are.
 func (n *node) addProxyShards(options *proxy.Options) error {
 	settings := n.cluster.PostgreSQL
-	options.Table, options.Streams, options.Migrator = n.cluster.Schema.Table, n.postgres, proxyMigrator{n}
+	options.Table, options.Streams, options.Migrator = n.cluster.Schema.Table, n.postgres, proxyMigrator{n.postgres.NewMigrator(), n}
 	options.Group = route.Group{
 		Schema: cmp.Or(settings.Source.Schema, "public"), ReferenceTables: settings.ReferenceTables,
 		ShardKeys: map[string]string{options.Table: n.cluster.Schema.ShardKey},
@@ -104,16 +127,29 @@ func (n *node) addProxyShards(options *proxy.Options) error {
 }
 
 // proxyMigrator implements proxy.Migrator.
-type proxyMigrator struct{ node *node }
+type proxyMigrator struct {
+	migrate.Migrator
+	node *node
+}
 
 func (m proxyMigrator) Migrate(ctx context.Context) error {
 	_, err := admin.NewClient(m.node.controller.Router()).Migrate(ctx, admin.MigrateRequest{})
 	return err
 }
 
-func (m proxyMigrator) WasDropped(name string) bool {
-	migrations := m.node.schema.GetLatest().ListMigrations()
-	return slices.ContainsFunc(migrations, func(past schema.Migration) bool { return slices.Contains(past.Dropped, name) })
+func (m proxyMigrator) AwaitNoCommand(ctx context.Context) error {
+	for {
+		state, changed := m.node.controller.GetState()
+		operation := state.GetOperation()
+		if operation == nil {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("`tablesplit %s` is still in progress", operation.Kind)
+		}
+	}
 }
 
 // drainProxy precedes the stop of the HTTP server, whose readiness probe fails meanwhile.

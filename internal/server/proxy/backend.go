@@ -8,8 +8,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 )
 
-const readyForQueryLength = pgwire.HeaderLength + 1
-
 // forwardReplies forwards what the server has sent, with one write. It runs on the server connection's goroutine,
 // which holds the mutex.
 func (s *session) forwardReplies(server *serverConnection) (isServerWaiting bool, err error) {
@@ -34,24 +32,18 @@ func (s *session) forwardReplies(server *serverConnection) (isServerWaiting bool
 		err = s.resumeIfAnswered(server)
 	}
 	if (len(server.replies) > 0 || server.hasCommitted) && s.routing.attempt.state == attemptPassed {
-		var hasChangedDefinition, hasChangedReferences bool
+		var hasChangedReferences bool
 		isIdle := isServerWaiting && server.forwardsMessage && server.status == pgwire.StatusIdle
 		if routing := &s.routing; isIdle || server.hasCommitted {
-			hasChangedDefinition, hasChangedReferences = routing.hasChangedDefinition, routing.hasChangedReferences
 			// After AND CHAIN, or within a batch, the changes may also be those of the next transaction.
-			routing.hasChangedDefinition = hasChangedDefinition && !isIdle
-			routing.hasChangedReferences = hasChangedReferences && !isIdle
+			hasChangedReferences, routing.hasChangedReferences = routing.hasChangedReferences, routing.hasChangedReferences && !isIdle
 		}
 		server.hasCommitted = false
 		s.isReplying = true
 		s.mutex.Unlock()
 		var writeErr error
-		if hasChangedDefinition || hasChangedReferences {
-			var notice []byte
-			notice, writeErr = s.followCommit(hasChangedDefinition, hasChangedReferences)
-			if isIdle {
-				server.replies = slices.Insert(server.replies, max(len(server.replies)-readyForQueryLength, 0), notice...)
-			}
+		if hasChangedReferences {
+			writeErr = s.awaitCommittedReferences()
 		}
 		if writeErr == nil {
 			writeErr = s.writeReplies(server.replies)
@@ -217,7 +209,9 @@ func (s *session) reportError(server *serverConnection, refusal error, frame pgw
 	s.routing.attempt.state = attemptPassed
 	s.routing.filter.recordError()
 	if transaction := &s.routing.transaction; server.part.transactionID == transaction.id {
-		transaction.isFailed = true
+		if transaction.isFailed = true; transaction.migration != nil && len(transaction.savepoints) == 0 {
+			transaction.migration.ResumeWrites() // The server has released the transaction's locks too.
+		}
 	}
 	// The check of a foreign key, whose parent is in the other shard, precedes the fence's trigger.
 	const foreignKeyViolation, shardKeyChange = "23503", "TS003"

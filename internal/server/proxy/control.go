@@ -130,6 +130,11 @@ func (s *session) runEnd(found *subject) error {
 	if found.side != nil && found.side.database != target.database && (transaction.isFailed || transaction.bound != nil) {
 		return s.refuseCommit(found.unit, errEarlyPortal)
 	}
+	if isCommit {
+		if err := s.commitMigration(plan.Control == route.Commit && !found.usesPortal); err != nil {
+			return s.refuseCommit(found.unit, err)
+		}
+	}
 	target = cmp.Or(found.side, target)
 	isElsewhere := func(server *serverConnection) bool { return s.hasState(server) && server.database != target.database }
 	if !s.hasOtherParts() && s.findConnection(isElsewhere) == nil {
@@ -202,7 +207,10 @@ func (s *session) enterCommittingSide() error {
 			return err
 		}
 	}
-	return s.prepareCommit()
+	if err := s.prepareCommit(); err != nil {
+		return err
+	}
+	return s.commitMigration(true)
 }
 
 // prepareCommit runs between a transaction's last statement and its commit.
@@ -216,6 +224,9 @@ func (s *session) prepareCommit() error {
 // needsCommitPreparation reports whether prepareCommit may have work if a statement of lastPlan ends the transaction.
 // The commit then must not be in the statement's round trip.
 func (s *session) needsCommitPreparation(lastPlan *route.Plan) bool {
+	if s.routing.transaction.migration != nil {
+		return true
+	}
 	if s.routing.hasChangedReferences || s.proxy.mayWriteReferences(lastPlan) {
 		return s.proxy.source.Ownership.PeekLast().IsDivided
 	}

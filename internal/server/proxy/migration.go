@@ -2,186 +2,278 @@ package proxy
 
 import (
 	"context"
-	_ "embed"
-	"maps"
 	"slices"
 	"strings"
+	"time"
 
-	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/migrate"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 )
 
-// DDL on the group runs on the source, in the client's transaction and with its role. The proxy reads the tables'
-// definition before and after it, and fails the transaction if the other tables could not follow. The reply to the
-// commit waits for a migration without a script.
+// DDL runs on the source, in the client's transaction and with its role. What it has changed is read from the catalog
+// before the commit, in migration_commit.go. A statement's text only decides what the proxy prepares: a wrong guess
+// costs a wait or an error, and never lets a change miss the shards.
 
-// Migrator gives the other tables the changes that the source has committed.
+// Migrator connects the proxy with `tablesplit migrate`.
 type Migrator interface {
+	BeginClientTransaction(ctx context.Context, maxAge time.Duration) *migrate.ClientTransaction
+	// AwaitNoCommand returns once no command of the split, such as another migration, is in progress.
+	AwaitNoCommand(ctx context.Context) error
 	// Migrate is `tablesplit migrate` without a file.
 	Migrate(ctx context.Context) error
-	// WasDropped reports whether a migration has dropped a column of the main table with that name.
-	WasDropped(column string) bool
 }
 
-//go:embed definition.sql
-var definitionQuery string
+// RecordCatalogChange makes the proxy read the catalogs of the source and the shards before it next uses them.
+func (p *Proxy) RecordCatalogChange() { p.source.Catalog.RecordChange() }
 
-// property is a row of definition.sql.
-type property struct{ rule, identity, description string }
+// definitionMaxAge applies to a statement that merely reaches code that the proxy cannot read.
+const definitionMaxAge = time.Second
 
-// The values of property.rule.
-const (
-	// mustStay is a property that no statement may remove or change.
-	mustStay = "stay"
-	// mustNotAppear is one that none may add, and mustNotAppearDivided one that none may add after a cutover.
-	mustNotAppear, mustNotAppearDivided = "appear", "appear divided"
-	// isColumn is a column, whose description has to stay while it exists. isColumnName is the name of one.
-	isColumn, isColumnName = "column", "name"
+// clientMigration is the part of a transaction that has run a statement which may change the catalog.
+type clientMigration struct {
+	*migrate.ClientTransaction
+	// hasChangedGroup means that the source's tables may differ from the shards'. mayHaveChangedGroup means that a
+	// statement has run since the catalog has last shown that they do not.
+	hasChangedGroup, mayHaveChangedGroup bool
+}
+
+// close ends m, which may be nil. It does not block.
+func (m *clientMigration) close() {
+	if m != nil {
+		m.Close()
+	}
+}
+
+var (
+	errConcurrentUniqueIndex = &route.Refusal{
+		Reason: "the proxy cannot tell whether a unique index that is built concurrently can hold across shards",
+		Fix:    "Run it with `tablesplit migrate`.",
+	}
+	errCommitInBlock = &route.Refusal{
+		Reason: "the block changes a table that is being split, and would commit before the proxy has checked that",
+		Fix:    "Remove its COMMIT.",
+	}
+	errOpenOnShard = &route.Refusal{
+		Reason: "the transaction changes a table that is being split, and has a cursor or a portal on a shard",
+		Fix:    "Run the change in a transaction of its own.",
+	}
 )
 
-const migrationFix = "docs/migrations.md has the changes that a split can follow."
-
-var errConcurrentUniqueIndex = &route.Refusal{
-	Reason: "the proxy cannot tell whether a unique index that is built concurrently can hold across shards",
-	Fix:    "Run it with `tablesplit migrate`.",
+// mayChangeCatalog is true for a statement that can run DDL on the source. A write of a co-located table is left out,
+// because a shard would run the DDL of its triggers on its own tables.
+func (s *session) mayChangeCatalog(found *subject) bool {
+	if kind := found.plan.Kind; found.text == nil || kind != route.Source && kind != route.CrossShardRead && kind != route.Execute {
+		return kind == route.GroupDDL || found.plan == opaquePlan
+	}
+	command, _ := getCommand(found.text)
+	return command == "do" || s.getEffects(found.text, nil).Flags&(sqltext.MayRunDDL|sqltext.RunsDynamicCode) != 0
 }
 
-var errRevoke = &route.Refusal{
-	Reason: "the REVOKE would not reach the shards that are cut over",
-	Fix:    "Run it with `tablesplit migrate`, or for a role's membership on each server.",
+// needsCatalogCheck reports whether a Query must not be answered before the proxy has read its effect.
+func (s *session) needsCatalogCheck(found *subject) bool {
+	return !found.plan.Has(route.HasSeveralCommands) && (s.isGroupDDL(found) || !s.routing.transaction.isExplicit && s.mayChangeCatalog(found))
 }
 
-// revokesOnShards reports whether a statement may remove a privilege that the shards have a copy of.
-func (s *subject) revokesOnShards() bool {
-	if s.text == nil || s.text.Flags&sqltext.Revokes == 0 {
+// getCommand returns a text's first word, and the kind of object that CREATE, ALTER or DROP would name.
+func getCommand(text *sqltext.Statement) (command, objectKind string) {
+	if text == nil || len(text.Names) == 0 {
+		return "", ""
+	}
+	for _, name := range text.Names[1:] {
+		if !slices.Contains([]string{"or", "replace", "unique", "constraint"}, name) {
+			return text.Names[0], name
+		}
+	}
+	return text.Names[0], ""
+}
+
+func hasAnyName(text *sqltext.Statement, names ...string) bool {
+	return slices.ContainsFunc(text.Names, func(name string) bool { return slices.Contains(names, name) })
+}
+
+// isGroupDDL adds the blocks whose dynamic SQL may get a table's name from a string.
+func (s *session) isGroupDDL(found *subject) bool {
+	if command, _ := getCommand(found.text); command != "do" || found.plan.Kind == route.GroupDDL {
+		return found.plan.Kind == route.GroupDDL
+	}
+	if found.plan.Kind == route.Refused || !hasAnyName(found.text, "execute") || !hasAnyName(found.text, "alter", "create", "drop") {
 		return false
 	}
-	names := s.text.Names
-	return s.plan.Kind == route.GroupDDL || slices.Contains(names, "schema") || !slices.Contains(names, "on")
-}
-
-// findUnsupportedChange returns what the other tables could not follow, or "". It does no I/O.
-func findUnsupportedChange(before, after []property, isDivided bool, wasDropped func(identity string) bool) string {
-	index := func(properties []property) map[[2]string]property {
-		indexed := map[[2]string]property{}
-		for _, entry := range properties {
-			indexed[[2]string{entry.rule, entry.identity}] = entry
-		}
-		return indexed
-	}
-	oldProperties, newProperties := index(before), index(after)
-	for _, old := range before {
-		current, exists := newProperties[[2]string{old.rule, old.identity}]
-		switch {
-		case old.rule == mustStay && !exists:
-			return old.description
-		case old.rule == isColumn && exists && current != old:
-			name, _, _ := strings.Cut(old.description, "/")
-			return "renames column " + name + ", or gives it a type that is not just wider"
+	for name := range s.proxy.options.Group.ShardKeys {
+		if strings.Contains(found.text.Text, "'"+name+"'") {
+			return true
 		}
 	}
-	for _, current := range after {
-		old, existed := oldProperties[[2]string{current.rule, current.identity}]
-		switch {
-		case !existed && (current.rule == mustNotAppear || current.rule == mustNotAppearDivided && isDivided):
-			return current.description
-		case current.rule == isColumnName && (existed && old != current || !existed && wasDropped(current.identity)):
-			return "reuses the name of the dropped column " + current.identity
+	return false
+}
+
+// predictLock reports whether DDL on the group locks a table against writes, and whether its transaction may depend on
+// the rows. isLast means that no statement follows in the transaction.
+func predictLock(text *sqltext.Statement, isLast bool) (locksTable, mayNeedRows bool) {
+	command, objectKind := getCommand(text)
+	if command == "do" {
+		return true, true
+	}
+	isTableObject := slices.Contains([]string{"table", "index", "trigger", "policy", "rule", "domain"}, objectKind)
+	if !isTableObject || !slices.Contains([]string{"create", "alter", "drop"}, command) || hasAnyName(text, "concurrently") {
+		return false, false
+	}
+	if hasAnyName(text, "validate") && !hasAnyName(text, "add") {
+		return false, false
+	}
+	mayNeedRows = !isLast || hasAnyName(text, "check", "unique", "null", "references", "exclude", "primary", "type", "enforced")
+	return mayNeedRows || command != "create" || objectKind != "index", mayNeedRows
+}
+
+// tryMigration precedes the routing of a statement while there is a split. It sends DDL on the group, and the reads that
+// follow it in its transaction.
+func (s *session) tryMigration(found *subject) (isSent bool, err error) {
+	transaction := &s.routing.transaction
+	if m := transaction.migration; m != nil && m.hasChangedGroup && transaction.bound != s.proxy.sourceSide {
+		// A ROLLBACK TO has undone the changes.
+		m.ResumeWrites()
+		m.hasChangedGroup = false
+	}
+	if found.side != nil {
+		return false, nil
+	}
+	if s.isGroupDDL(found) {
+		return true, s.runDDL(found)
+	}
+	isRead := found.plan.Has(route.ReadsShard) && !found.plan.Has(changesShard) && s.routing.ownership.IsDivided
+	if m := transaction.migration; isRead && m != nil && m.mayHaveChangedGroup && !m.hasChangedGroup {
+		effect, err := s.readEffect()
+		if err != nil {
+			return false, err
+		}
+		if m.hasChangedGroup, m.mayHaveChangedGroup = effect.ChangesTables || effect.ChangesObjects, false; m.hasChangedGroup {
+			transaction.bindAfterWrite(s.proxy.sourceSide)
 		}
 	}
-	return ""
+	// The definition cannot be read once the transaction has locked a table.
+	command, _ := getCommand(found.text)
+	if mayChange := s.mayChangeCatalog(found); mayChange || transaction.isExplicit && (command == "lock" || command == "truncate") {
+		if err := s.beginMigration(found); err != nil {
+			return false, err
+		}
+		transaction.migration.mayHaveChangedGroup = transaction.migration.mayHaveChangedGroup || mayChange
+	}
+	if m := transaction.migration; !isRead || m == nil || !m.hasChangedGroup {
+		return false, nil
+	}
+	return true, s.readAfterDDL(found)
 }
 
-func (s *session) readDefinition() ([]property, error) {
-	group := &s.proxy.options.Group
-	names := slices.Concat(slices.Sorted(maps.Keys(group.ShardKeys)), group.ReferenceTables)
-	shardKeys := make([]string, len(names))
-	for index, name := range names {
-		shardKeys[index] = group.ShardKeys[name]
+func (s *session) beginMigration(found *subject) error {
+	transaction := &s.routing.transaction
+	if transaction.migration != nil {
+		return nil
 	}
-	values, err := s.runQuery(destination{side: s.proxy.sourceSide}, definitionQuery,
-		group.Schema, route.FormatArray(names), route.FormatArray(shardKeys))
-	var properties []property
-	for row := range slices.Chunk(values, 3) {
-		properties = append(properties, property{row[0], row[1], row[2]})
+	maxAge := definitionMaxAge
+	if command, _ := getCommand(found.text); slices.Contains([]string{"do", "lock", "truncate"}, command) ||
+		found.text != nil && s.getEffects(found.text, nil).Flags&sqltext.MayRunDDL != 0 {
+		maxAge = 0
 	}
-	return properties, err
+	var begun *migrate.ClientTransaction
+	err := s.runInterruptibly(func(ctx context.Context) error {
+		begun = s.proxy.options.Migrator.BeginClientTransaction(ctx, maxAge)
+		return ctx.Err()
+	})
+	if err == nil {
+		transaction.migration = &clientMigration{ClientTransaction: begun}
+	}
+	return err
 }
 
-// runDDL runs one statement that changes the group's definition.
-func (s *session) runDDL(found *subject) (err error) {
-	routing, transaction, u := &s.routing, &s.routing.transaction, found.unit
+// readAfterDDL reads the source, because only that has the transaction's changes. The pause makes its rows current.
+func (s *session) readAfterDDL(found *subject) error {
+	if found.plan.Has(route.ReadsSystemColumn) {
+		return route.ErrSystemColumn
+	}
+	m := s.routing.transaction.migration
+	if err := s.runInterruptibly(func(ctx context.Context) error { return m.PauseWrites(ctx, true) }); err != nil {
+		return s.convertMigrationError(err)
+	}
+	return s.sendUnit(found, destination{side: s.proxy.sourceSide, binds: true})
+}
+
+// runDDL runs one statement that is known to change the group's definition.
+func (s *session) runDDL(found *subject) error {
+	transaction, u := &s.routing.transaction, found.unit
 	if transaction.undetermined != nil && !transaction.undetermined.isSource() {
 		if err := s.determineBinding(); err != nil {
 			return err
 		}
 	}
-	chosen := destination{side: s.proxy.sourceSide, binds: true}
-	switch isConcurrent := slices.Contains(found.text.Names, "concurrently"); {
+	switch command, _ := getCommand(found.text); {
 	case s.newDecider().isBoundToShard():
 		return route.ErrTwoSides
-	case isConcurrent && slices.Contains(found.text.Names, "unique") && routing.ownership.IsDivided:
+	case hasAnyName(found.text, "concurrently") && hasAnyName(found.text, "unique") && s.routing.ownership.IsDivided:
 		return errConcurrentUniqueIndex
-	case isConcurrent && slices.Contains(found.text.Names, "index") && len(found.query.Statements) == 1:
-		// It cannot share a transaction with the proxy's queries.
-		routing.hasChangedDefinition = true
+	case command == "do" && hasAnyName(found.text, "commit") && !transaction.isExplicit:
+		return errCommitInBlock
+	}
+	if err := s.beginMigration(found); err != nil {
+		return err
+	}
+	if err := s.prepareWriteSides(found); err != nil {
+		return err
+	}
+	m := transaction.migration
+	// VALIDATE CONSTRAINT has to see the corrections of the rows. The write sides enforce the constraint already.
+	awaitsTotal := s.routing.ownership.IsDivided && hasAnyName(found.text, "validate") && !m.hasChangedGroup
+	m.hasChangedGroup = true
+	chosen := destination{side: s.proxy.sourceSide, binds: true, awaitsTotal: awaitsTotal}
+	if !transaction.isExplicit || !u.has(executeStep) {
 		return s.sendUnit(found, chosen)
-	case !u.has(executeStep):
-		return errUncheckedDDL
 	}
-	if transaction.definition == nil {
-		if transaction.definition, err = s.readDefinition(); err != nil {
-			return err
-		}
-	}
+	// An error at the statement tells the client more than one at the commit.
 	needsSync := u.needsSync
 	u.needsSync = false
-	err = s.sendUnit(found, chosen)
+	err := s.sendUnit(found, chosen)
 	if u.needsSync = needsSync; err != nil {
 		return err
 	}
 	if err := s.awaitReplies(); err != nil || transaction.isFailed {
 		return err
 	}
-	changed, err := s.readDefinition()
-	if err != nil {
+	effect, err := s.readEffect()
+	if err != nil || !effect.ChangesTables && !effect.ChangesObjects {
 		return err
 	}
-	wasDropped := func(identity string) bool {
-		column, isOfMainTable := strings.CutPrefix(identity, s.proxy.options.Table+".")
-		return isOfMainTable && s.proxy.options.Migrator.WasDropped(column)
-	}
-	change := findUnsupportedChange(transaction.definition, changed, routing.ownership.IsDivided, wasDropped)
-	if change != "" {
-		return &route.Refusal{Reason: "the statement " + change + ", which the split cannot follow", Fix: migrationFix}
-	}
-	routing.hasChangedDefinition = true
-	return nil
+	return s.checkMigration(true)
 }
 
-var errUncheckedDDL = &route.Refusal{
-	Reason: "the proxy cannot check this change of a table that is being split",
-	Fix:    "Send it apart from COPY, and with its Execute right after its Bind, or run it with `tablesplit migrate`.",
-}
-
-// followCommit precedes the reply to a commit, and runs without the session's mutex. It returns once the shards have
-// what the transaction has changed on the source, or with a warning for the client. After an error the client must not
-// get the reply.
-func (s *session) followCommit(hasChangedDefinition, hasChangedReferences bool) (notice []byte, err error) {
-	p := s.proxy
-	if hasChangedDefinition {
-		if err := p.options.Migrator.Migrate(p.lifetime); err != nil {
-			p.options.Logger.Warn("the source has a change, but `tablesplit migrate` has yet to succeed", "error", err)
-			const warningCode = "01000"
-			notice = pgwire.AppendError(nil, "WARNING", pgwire.NewError(warningCode,
-				"the transaction has not reached every shard; `tablesplit status` and the proxy's log have the cause"))
-			notice[0] = pgwire.NoticeResponse
+// prepareWriteSides does on the write sides what a statement's table lock does on one server.
+func (s *session) prepareWriteSides(found *subject) error {
+	transaction := &s.routing.transaction
+	locksTable, mayNeedRows := predictLock(found.text, !transaction.isExplicit && found.unit.needsSync)
+	if !locksTable {
+		return nil
+	}
+	if err := s.leaveShards(); err != nil {
+		return err
+	}
+	m := transaction.migration
+	err := s.runInterruptibly(func(ctx context.Context) error {
+		if err := m.PrepareTableLock(ctx, s.proxy.options.Migrator.AwaitNoCommand); err != nil || !mayNeedRows {
+			return err
 		}
-		p.source.Catalog.RecordChange()
+		return migrate.IgnoreStaleRows(m.PauseWrites(ctx, false))
+	})
+	return s.convertMigrationError(err)
+}
+
+// leaveShards precedes a wait for the transactions that use the shards' tables.
+func (s *session) leaveShards() error {
+	if s.server != nil && !s.server.database.isSource() {
+		if err := s.leaveUnneededServer(); err != nil {
+			return err
+		}
 	}
-	if _, hasLease := p.source.Ownership.GetLast(); hasChangedReferences && !hasLease {
-		return notice, s.awaitCommittedReferences()
+	if s.findConnection(func(server *serverConnection) bool { return s.isPart(server) && !server.database.isSource() }) != nil {
+		return errOpenOnShard
 	}
-	return notice, nil
+	return nil
 }

@@ -175,7 +175,7 @@ func (s *session) announceReferenceChange() error {
 		return err
 	}
 	// A migration that changes no row must not make the shards' joins wait for the streams, which it stops.
-	p, isMigration := s.proxy, s.routing.hasChangedDefinition
+	p, isMigration := s.proxy, s.routing.transaction.migration != nil && s.routing.transaction.migration.hasChangedGroup
 	advanceVersions := func(context.Context, []uint32) error {
 		if hasWriter, err := p.source.HasReferenceWriter(!isMigration); !hasWriter {
 			return err
@@ -201,6 +201,9 @@ func (s *session) announceReferenceChange() error {
 // awaitCommittedReferences has no timeout, like synchronous replication: a routed client knows nothing of the commit,
 // so it can be acknowledged only when no shard has the old rows.
 func (s *session) awaitCommittedReferences() error {
+	if _, hasLease := s.proxy.source.Ownership.GetLast(); hasLease {
+		return nil
+	}
 	for {
 		_, _, err := s.proxy.waits.references.Await(nil)
 		if err == nil {

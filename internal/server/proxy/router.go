@@ -44,8 +44,8 @@ type routingState struct {
 	insertWait *insertWait
 	// lastShardScore is negative if lastShard has been a poor hint.
 	lastShardScore int
-	// These delay the reply to the commit until the shards have the change.
-	hasChangedReferences, hasChangedDefinition bool
+	// hasChangedReferences delays the reply to the commit until the shards have the change.
+	hasChangedReferences bool
 	// text is nil between the client's Query messages.
 	text   *textRun
 	filter replyFilter

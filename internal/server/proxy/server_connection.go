@@ -86,6 +86,8 @@ type serverConnection struct {
 	part  part
 	side  *side
 	query *route.Query
+	// tunnel, unless nil, gets every reply.
+	tunnel *tunnel
 	// mayMoveRow means that the last statement may give a row a shard key of another shard.
 	mayMoveRow bool
 	// description translates the OIDs of a shard's database. arrayColumns applies to the current rows.
@@ -169,6 +171,9 @@ func (c *serverConnection) processReplies() (isServerWaiting bool, err error) {
 		switch {
 		case owner == nil:
 			return false, c.discardReplies()
+		case c.tunnel != nil:
+			defer owner.mutex.Unlock()
+			return false, c.tunnel.receiveReplies()
 		case owner.server == c:
 			defer owner.mutex.Unlock()
 			return owner.forwardReplies(c)

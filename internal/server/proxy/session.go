@@ -107,6 +107,7 @@ func (s *session) run() {
 		s.abandonServer()
 	}
 	s.clearUnit()
+	s.routing.transaction.migration.close()
 	s.proxy.updateSubscriptions(s, s.routing.listener.requested, false)
 	for index, slotID := range s.lastSlotIDs {
 		if slotID != 0 {

@@ -77,16 +77,15 @@ func (s *session) tryStatement(subject *subject) (err error) {
 	// An implicit transaction has no savepoint that would let it outlast a failed check.
 	isFragile := usesGroup && !routing.transaction.isExplicit && routing.transaction.bound == s.proxy.sourceSide
 	mayUseOldRows := usesGroup && !s.isGuardedByFence(plan) || s.hasSnapshotIsolation()
-	if isFragile || subject.revokesOnShards() || !routing.ownership.IsDivided && mayUseOldRows {
+	if isFragile || !routing.ownership.IsDivided && mayUseOldRows {
 		if routing.ownership, err = s.readOwnership(); err != nil {
 			return err
 		}
 	}
-	if routing.ownership.IsDivided && subject.side == nil && subject.revokesOnShards() {
-		return errRevoke
-	}
-	if plan.Kind == route.GroupDDL && subject.side == nil && isSplit(routing.ownership) {
-		return s.runDDL(subject)
+	if isSplit(routing.ownership) {
+		if isSent, err := s.tryMigration(subject); isSent || err != nil {
+			return err
+		}
 	}
 	if routing.ownership.IsDivided {
 		return s.tryDivided(subject)

@@ -157,10 +157,8 @@ func (s *session) planSubject(found *subject) error {
 			found.side = s.proxy.sourceSide
 		}
 		found.plan = tablelessPlan
-	case u.isQuery() && found.plan.Kind == route.GroupDDL:
-		found.isSplit = !slices.Contains(found.text.Names, "concurrently")
 	case u.isQuery():
-		found.isSplit = s.needsSeparateCommit(found.plan)
+		found.isSplit = s.needsSeparateCommit(found.plan) || s.needsCatalogCheck(found)
 	}
 	return nil
 }

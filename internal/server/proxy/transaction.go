@@ -60,8 +60,8 @@ type transaction struct {
 	hasEverySnapshot, mayHoldAdvisoryLock bool
 	// wasBoundUndivided means that the source owned every shard when it became bound.
 	wasBoundUndivided bool
-	// definition is that of the group before the transaction's first DDL.
-	definition []property
+	// migration is set before the first statement that may change the catalog.
+	migration *clientMigration
 	// valueLockCount counts the locks on unique values.
 	valueLockCount int
 	// startTimeSide has the connection that has returned now(), unless that has been left.
@@ -90,6 +90,7 @@ func (t *transaction) isOpen() bool { return t.isExplicit || len(t.log) > 0 }
 
 // end begins the next transaction.
 func (t *transaction) end() {
+	t.migration.close()
 	clear(t.log)
 	*t = transaction{id: t.id + 1, log: t.log[:0], savepoints: t.savepoints[:0]}
 }

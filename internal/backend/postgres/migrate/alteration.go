@@ -26,6 +26,8 @@ type alteration struct {
 	isCutOver bool
 	// isClients means that the transaction is a ClientTransaction, and mayContinue that more statements may follow in it.
 	isClients, mayContinue bool
+	// ownRole is tablesplit's role, if the connection has a client's.
+	ownRole string
 	// hasReadRows means that the user's statements have read a co-located table.
 	hasReadRows bool
 }
@@ -109,7 +111,7 @@ func (a *alteration) planMigration(
 		)
 	}
 	if !a.mayContinue {
-		check := tabledef.TableCheck{Store: a.store, Connection: a.connection, AcceptsUnvalidated: true}
+		check := tabledef.TableCheck{Store: a.store, Connection: a.connection, AcceptsUnvalidated: true, Role: a.ownRole}
 		if err := check.RequireNoProblem(ctx); err != nil {
 			return migration, err
 		}

@@ -68,11 +68,15 @@ func (a *alteration) checkChange(ctx context.Context, before baseline, current *
 	if plan.members, err = a.planMembers(ctx, before.foreignKeys); err != nil || !a.isCutOver {
 		return plan, err
 	}
-	if err := a.requireNoNewGlobalConstraint(ctx, script, before.globalConstraints); err != nil || a.mayContinue {
-		return plan, err
-	}
 	keys, err := a.listForeignKeys(ctx)
 	if err != nil {
+		return plan, err
+	}
+	// A unique index can hold because of a foreign key, which a later statement may add again.
+	if a.mayContinue && len(keys) < len(before.foreignKeys) {
+		return plan, nil
+	}
+	if err := a.requireNoNewGlobalConstraint(ctx, script, before.globalConstraints); err != nil || a.mayContinue {
 		return plan, err
 	}
 	if err := requireFillingKeys(before.foreignKeys, keys, plan.summary.FilledTables); err != nil {

@@ -28,7 +28,8 @@ type ClientTransaction struct {
 	beforeErr error
 	pause     *writePause
 	// pauseErr is the result of a PauseWrites that has failed.
-	pauseErr error
+	pauseErr       error
+	isLockPrepared bool
 
 	// These fields are the results of the last Check.
 	writeSides    []writeSide
@@ -86,6 +87,31 @@ func (t *ClientTransaction) ReadEffect(ctx context.Context, query QueryFunc) (ef
 	return effect, err
 }
 
+// PrepareTableLock precedes a statement that locks a table. The streams then wait for the transaction and its migration,
+// so it first waits for whatever those would: another command, and the long transactions on the write sides.
+func (t *ClientTransaction) PrepareTableLock(ctx context.Context, awaitNoCommand func(context.Context) error) error {
+	if t.isLockPrepared {
+		return nil
+	}
+	if err := awaitNoCommand(ctx); err != nil {
+		return err
+	}
+	sides, err := t.listWriteSides(ctx)
+	if err == nil {
+		err = requireNoLockHolder(ctx, listStores(sides), conn.LockRetryTimeout)
+	}
+	t.isLockPrepared = err == nil
+	return err
+}
+
+// IgnoreStaleRows returns err unless it is ErrStaleRows.
+func IgnoreStaleRows(err error) error {
+	if errors.Is(err, ErrStaleRows) {
+		return nil
+	}
+	return err
+}
+
 // PauseWrites returns nil once the total table has every row of the write sides, which then take no write until Close or
 // their alteration. With ErrStaleRows the transaction may continue, unless it depends on the rows. holdsLocks means that
 // its own locks may stop the streams.
@@ -97,15 +123,11 @@ func (t *ClientTransaction) PauseWrites(ctx context.Context, holdsLocks bool) er
 	if err != nil || len(sides) == 0 {
 		return err
 	}
-	timeout := pausedCatchUpTimeout
-	if !holdsLocks {
-		timeout = catchUpTimeout
-		err = requireNoLockHolder(ctx, listStores(sides), conn.LockRetryTimeout)
+	timeout := catchUpTimeout
+	if holdsLocks {
+		timeout = pausedCatchUpTimeout
 	}
-	if err == nil {
-		err = t.catchUpTotal(ctx, timeout)
-	}
-	if err == nil {
+	if err = t.catchUpTotal(ctx, timeout); err == nil {
 		t.pause, err = t.pauseWrites(ctx, listStores(sides))
 	}
 	if errors.Is(err, ErrStaleRows) {
@@ -130,7 +152,7 @@ func (t *ClientTransaction) Check(ctx context.Context, connection *pgx.Conn, may
 	ctx = context.WithoutCancel(ctx)
 	a := &alteration{
 		store: t.cluster.Total, connection: connection, isInstalled: true, isCutOver: len(t.writeSides) > 0,
-		isClients: true, mayContinue: mayContinue,
+		isClients: true, mayContinue: mayContinue, ownRole: t.before.ownRole,
 	}
 	if err = a.detectRowReads(ctx); err == nil {
 		t.plan, err = a.checkChange(ctx, t.before.baseline, a.store.Options.Schema.GetLatest(), pgddl.Script{})

@@ -37,7 +37,8 @@ type definition struct {
 	baseline
 	// usedObjects, the digests and roleRights are the argument and the results of digestQuery.
 	usedObjects, tableDigest, objectDigest, roleRights string
-	serverID                                           string
+	// serverID is the source's, and ownRole is tablesplit's role there.
+	serverID, ownRole string
 	// readTime precedes the read of the digests.
 	readTime time.Time
 }
@@ -105,8 +106,8 @@ func (m Migrator) readDigests(ctx context.Context, usedObjects string) (read *de
 }
 
 func (d *definition) scanDigests(ctx context.Context, source *meta.Store, connection *pgx.Conn) error {
-	return connection.QueryRow(ctx, source.Expand("SELECT *, "+serverIDColumn+" FROM ("+digestQuery+") digests"), d.usedObjects).
-		Scan(&d.tableDigest, &d.objectDigest, &d.roleRights, &d.serverID)
+	return connection.QueryRow(ctx, source.Expand("SELECT *, "+serverIDColumn+", current_user FROM ("+digestQuery+") digests"), d.usedObjects).
+		Scan(&d.tableDigest, &d.objectDigest, &d.roleRights, &d.serverID, &d.ownRole)
 }
 
 // readDefinition reads the digests before the baseline, so that the next refresh notices a change between them.

@@ -1,14 +1,15 @@
 -- Follows pgtable.BuildUsedTypes, and selects the Problems of the user's table, whose OID is $1. $2 is the shard key,
--- and $3 and $4 are the table's PrimaryKey and HasLeafKeys.
-SELECT true, format('table %s %s', c.oid::regclass, text), fix FROM pg_class c, LATERAL (VALUES
+-- and $3 and $4 are the table's PrimaryKey and HasLeafKeys. $5 is TableCheck.Role.
+SELECT true, format('table %s %s', c.oid::regclass, text), fix
+FROM pg_class c JOIN pg_roles splitter ON rolname = coalesce(nullif($5::text, '')::name, current_user), LATERAL (VALUES
   (relkind NOT IN ('r', 'p'), 'is neither a plain nor a partitioned table', 'split a table whose rows are stored in this database'),
   (c.oid = $1 AND relispartition, 'is a partition', format('split table %s', pg_partition_root(c.oid))),
   (relkind = 'r' AND NOT relispartition AND EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent)),
     'uses inheritance, under which no primary key holds', 'split a plain or a partitioned table'),
   (relpersistence <> 'p', 'is not logged', format('ALTER TABLE %s SET LOGGED', c.oid::regclass)),
-  (NOT pg_has_role(relowner, 'USAGE'), 'belongs to another role', format('GRANT %s TO %I', relowner::regrole, current_user)),
-  (c.oid = $1 AND row_security_active(c.oid), 'has row security that would hide rows from the copy',
-    format('ALTER ROLE %I BYPASSRLS', current_user)),
+  (NOT pg_has_role(rolname, relowner, 'USAGE'), 'belongs to another role', format('GRANT %s TO %I', relowner::regrole, rolname)),
+  (c.oid = $1 AND relrowsecurity AND NOT (rolsuper OR rolbypassrls) AND (relforcerowsecurity OR NOT pg_has_role(rolname, relowner, 'USAGE')),
+    'has row security that would hide rows from the copy', format('ALTER ROLE %I BYPASSRLS', rolname)),
   (EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid), 'has rules', format('DROP RULE ... ON %s', c.oid::regclass))
 ) AS problem(is_present, text, fix)
 WHERE c.oid = ANY(ARRAY(SELECT relid FROM {partition_tree})) AND is_present

@@ -26,6 +26,8 @@ type TableCheck struct {
 	Connection *pgx.Conn
 	// AcceptsUnvalidated lets a constraint that is NOT VALID enforce a pgtable.RoundTripCheck.
 	AcceptsUnvalidated bool
+	// Role is tablesplit's, unless Connection has that.
+	Role string
 }
 
 // ListProblems returns those of every table of group.
@@ -51,7 +53,7 @@ func (c TableCheck) ListProblems(ctx context.Context, group pgddl.Group) (proble
 func (c TableCheck) listTableProblems(ctx context.Context, table pgddl.GroupTable) ([]catalog.Problem, error) {
 	query := pgtable.BuildUsedTypes("$1") + strings.ReplaceAll(tableProblemsQuery, "{partition_tree}", pgtable.BuildPartitionTree("$1"))
 	problems, err := pgtable.QueryStructs[catalog.Problem](ctx, c.Connection, query,
-		table.OID, table.ShardKey, table.PrimaryKey, table.HasLeafKeys && len(table.PrimaryKey) > 0)
+		table.OID, table.ShardKey, table.PrimaryKey, table.HasLeafKeys && len(table.PrimaryKey) > 0, c.Role)
 	if err != nil {
 		return nil, err
 	}

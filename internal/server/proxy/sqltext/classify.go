@@ -176,13 +176,13 @@ func (c *classifier) readCommand(command token, l lexer, depth int) {
 		if l.readToken().kind == stringLiteral {
 			flags |= PinsSession
 		}
-	case "revoke":
-		flags |= Revokes
+	case "grant", "revoke", "reassign":
+		flags |= MayRunDDL
 	case "copy":
 		flags |= MayCopy | MayWrite
 	case "create", "alter", "drop":
 		// The object can be temporary by search_path, or a function that the same transaction calls.
-		flags |= ChangesCatalog | MayChangeSession
+		flags |= MayRunDDL | ChangesCatalog | MayChangeSession
 	}
 	c.statement.Flags |= flags
 }

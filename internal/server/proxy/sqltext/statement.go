@@ -30,8 +30,8 @@ const (
 	MayNameCurrentTime
 	// ChangesLiteralSettings means that the text can change one of LiteralSettings, if only for its transaction.
 	ChangesLiteralSettings
-	// Revokes means that the text has a REVOKE.
-	Revokes
+	// MayRunDDL means that the text, or a routine that it reaches, can change a definition, a privilege or a role.
+	MayRunDDL
 	// ChangesSettings means that the text can change a setting, if only for its transaction.
 	ChangesSettings
 	// RunsDynamicCode means that the text can run a command that no text shows. It comes with dynamicFlags.
