@@ -34,9 +34,6 @@ func (s *session) admitStatement(messageType byte, statement *sqltext.Statement,
 	if _, err := s.acquireServer(); err != nil || s.isSkipping() {
 		return false, err
 	}
-	if statement.MayHideCommands || statement.Flags&sqltext.MayChangeSession != 0 {
-		s.server.mayHaveRunPrepare = true
-	}
 	s.recordEffects(statement, arguments)
 	if err := s.prepareAliases(messageType, statement); err != nil {
 		return false, err

@@ -36,8 +36,8 @@ type identity struct {
 	// parameters is what the server reports to a new connection.
 	parameters []pgwire.Parameter
 	// These are as in upstream.Connection.
-	hasCheckedPassword, isTrusted, hasLoginTrigger bool
-	defaults                                       loginDefaults
+	hasCheckedPassword, isTrusted, hasLoginTrigger, canSetSettings bool
+	defaults                                                       loginDefaults
 	// routingSettings has the values of a new connection.
 	routingSettings routingSettings
 }
@@ -196,7 +196,8 @@ func (a *authenticator) openFirstConnection(login upstream.Login, key string) (*
 	opened := &identity{
 		login: login, key: unique.Make(key), parameters: slices.Clone(connection.Parameters),
 		hasCheckedPassword: connection.HasCheckedPassword, isTrusted: connection.IsTrusted,
-		hasLoginTrigger: connection.HasLoginTrigger, defaults: encodeLoginDefaults(connection.Defaults),
+		hasLoginTrigger: connection.HasLoginTrigger, canSetSettings: connection.CanSetSettings,
+		defaults: encodeLoginDefaults(connection.Defaults),
 	}
 	for _, shown := range connection.Settings {
 		opened.routingSettings = opened.routingSettings.override([]setting{{name: shown.Name, value: shown.Value}})

@@ -85,6 +85,7 @@ func (p *Proxy) forwardCancel(peer Peer, key []byte) {
 func (s *session) cancelStatement() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.awaitReset()
 	server := s.server
 	switch {
 	case server != nil && server.requests.hasClientRequest(),

@@ -55,6 +55,8 @@ type database struct {
 	lastSequenceRead atomic.Pointer[time.Time]
 
 	overrides overrideCache
+	// proofsParse is from encodeProofsParse.
+	proofsParse []byte
 
 	mutex       sync.Mutex
 	connections map[*serverConnection]bool

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
@@ -150,12 +149,6 @@ func (s *session) changesSession(entry logEntry) bool {
 	}
 	statement := s.proxy.statements.Classify([]byte(entry.text))
 	return statement.Flags&sqltext.MayChangeSession != 0 || len(statement.SettingParameters) > 0
-}
-
-// namesConstraints is true for a SET CONSTRAINTS with names, which the planner does not qualify.
-func namesConstraints(plan *route.Plan, text string) bool {
-	return plan.Kind == route.Setting && plan.Name == "constraints" &&
-		!slices.Contains(strings.Fields(strings.ToLower(text)), "all")
 }
 
 // extendSearchPath lets the rest of the transaction find a shard's objects by their unqualified names.

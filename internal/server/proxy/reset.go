@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -13,10 +15,11 @@ import (
 )
 
 const (
-	replayStatementName = reservedPrefix + "replay"
-	beginStatementName  = reservedPrefix + "begin"
-	unlockStatementName = reservedPrefix + "unlock"
-	commitStatementName = reservedPrefix + "commit"
+	replayStatementName   = reservedPrefix + "replay"
+	beginStatementName    = reservedPrefix + "begin"
+	unlockStatementName   = reservedPrefix + "unlock"
+	commitStatementName   = reservedPrefix + "commit"
+	settingsStatementName = reservedPrefix + "settings"
 	// The values are bytea, so that they do not depend on client_encoding, which may be one of them.
 	replayQuery = "SELECT WHERE pg_catalog.set_config(pg_catalog.convert_from($1, 'UTF8'), " +
 		"pg_catalog.convert_from($2, 'UTF8'), false) IS NULL"
@@ -36,42 +39,50 @@ const (
 		END LOOP; END $$`
 )
 
-// cleanupCommands are DISCARD ALL without its removal of prepared statements, plans and advisory locks.
-var cleanupCommands = []pgwire.Parameter{
-	{Name: reservedPrefix + "settings", Value: "RESET ALL"},
-	{Name: reservedPrefix + "authorization", Value: "RESET SESSION AUTHORIZATION"},
-	{Name: reservedPrefix + "role", Value: "RESET ROLE"},
-	{Name: reservedPrefix + "cursors", Value: "CLOSE ALL"},
-	{Name: reservedPrefix + "channels", Value: "UNLISTEN *"},
-	{Name: reservedPrefix + "temporary", Value: "DISCARD TEMP"},
-	{Name: reservedPrefix + "sequences", Value: "DISCARD SEQUENCES"},
-}
+// roleCommands and cleanupCommands are DISCARD ALL without its removal of prepared statements, plans and advisory locks.
+var (
+	roleCommands = []pgwire.Parameter{
+		{Name: reservedPrefix + "authorization", Value: "RESET SESSION AUTHORIZATION"},
+		{Name: reservedPrefix + "role", Value: "RESET ROLE"},
+	}
+	cleanupCommands = []pgwire.Parameter{
+		{Name: reservedPrefix + "cursors", Value: "CLOSE ALL"},
+		{Name: reservedPrefix + "channels", Value: "UNLISTEN *"},
+		{Name: reservedPrefix + "temporary", Value: "DISCARD TEMP"},
+		{Name: reservedPrefix + "sequences", Value: "DISCARD SEQUENCES"},
+	}
+)
 
 // The encoded parts of a reset. The others are prepared after its BEGIN, because a Parse can take a snapshot.
 var (
 	resetBeginPreparation = pgwire.AppendParse(
 		nil, beginStatementName, "BEGIN ISOLATION LEVEL READ COMMITTED", emptyStatementKey.parameterTypes)
-	resetBegin, resetCommit        = appendCall(nil, beginStatementName), appendCall(nil, commitStatementName)
-	resetUnlock                    = appendCall(nil, unlockStatementName)
-	resetDeallocate                = appendCall(nil, deallocateStatementName)
-	resetPreparation, resetCleanup = encodeReset()
+	resetBegin, resetCommit = appendCall(nil, beginStatementName), appendCall(nil, commitStatementName)
+	resetUnlock             = appendCall(nil, unlockStatementName)
+	resetDeallocate         = appendCall(nil, deallocateStatementName)
+	resetSettings           = appendCall(nil, settingsStatementName)
+	resetRole, resetCleanup = encodeCalls(roleCommands), encodeCalls(cleanupCommands)
+	resetPreparation        = encodeResetPreparation()
 )
 
-func encodeReset() (preparation, cleanup []byte) {
-	for _, statement := range append([]pgwire.Parameter{
+func encodeResetPreparation() (preparation []byte) {
+	for _, statement := range slices.Concat([]pgwire.Parameter{
 		{Name: commitStatementName, Value: "COMMIT"}, {Name: replayStatementName, Value: replayQuery},
-		{Name: placeholderStatementName, Value: placeholderQuery},
+		{Name: placeholderStatementName, Value: placeholderQuery}, {Name: settingsStatementName, Value: "RESET ALL"},
 		{Name: unlockStatementName, Value: "SELECT WHERE pg_catalog.pg_advisory_unlock_all() IS NULL"},
 		{Name: seedStatementName, Value: "SELECT WHERE pg_catalog.setseed($1) IS NULL"},
 		{Name: deallocateStatementName, Value: deallocateQuery},
-	}, cleanupCommands...) {
+	}, roleCommands, cleanupCommands) {
 		preparation = pgwire.AppendParse(preparation, statement.Name, statement.Value, emptyStatementKey.parameterTypes)
 	}
-	cleanup = pgwire.AppendStatementMessage(nil, pgwire.Close, "")
-	for _, command := range cleanupCommands {
-		cleanup = appendCall(cleanup, command.Name)
+	return preparation
+}
+
+func encodeCalls(commands []pgwire.Parameter) (calls []byte) {
+	for _, command := range commands {
+		calls = appendCall(calls, command.Name)
 	}
-	return preparation, cleanup
+	return calls
 }
 
 func quoteLiteral(value string) string {
@@ -102,11 +113,13 @@ func appendCall(output []byte, statementName string, arguments ...string) []byte
 func (s *session) sendReset() {
 	server, settings := s.server, s.state.settings
 	s.state.sequences.recordReset()
+	keepsProofs := s.routing.isActive && server.canKeepProofs()
 	server.hasUnnamedStatement, server.settings, server.boundState = false, settings, boundState{}
-	// A plan from before a change of the definitions may have a value that their analysis would not expect.
+	// A definition may have changed before a statement whose analysis still had the old one.
 	routines := s.proxy.source.Catalog.GetRoutines()
 	hasState := server.lastOwner != nil || server.upstream.HasLoginTrigger && !s.state.awaitsLoginState
-	discardsPlans := hasState && (server.hasSessionPlans || routines.MayCacheSessionValue && server.routinesID != routines.GetID())
+	hasNewRoutines := server.routinesID != routines.GetID()
+	discardsPlans := hasState && (server.hasSessionPlans || hasNewRoutines && routines.MayCacheSessionValue)
 	server.hasSessionPlans, server.routinesID = false, routines.GetID()
 	if !hasState && settings.replayCount == 0 {
 		return
@@ -123,10 +136,10 @@ func (s *session) sendReset() {
 	}
 	// Listing the prepared statements can cost several point reads, so it is omitted where no code can have run
 	// PREPARE.
-	deallocates := hasState && (server.mayHaveRunPrepare || server.lastOwner == nil || s.proxy.source.Catalog.HasHadDynamicCode())
+	deallocates := hasState && (server.mayHaveRunPrepare || server.lastOwner == nil || hasNewRoutines && routines.MayRunPrepare)
 	server.mayHaveRunPrepare = false
 	if hasState {
-		reset.commandCount += server.appendCleanup(deallocates)
+		reset.commandCount += server.appendCleanup(keepsProofs, deallocates)
 		s.proxy.metrics.resetCount.Add(1)
 	}
 	server.output = append(server.output, settings.replay...)
@@ -138,7 +151,7 @@ func (s *session) sendReset() {
 		server.forgetStatements()
 		reset.commandCount++
 	}
-	server.expect(reset)
+	server.expectReset(reset)
 }
 
 func (c *serverConnection) appendResetBegin() {
@@ -147,7 +160,7 @@ func (c *serverConnection) appendResetBegin() {
 	}
 	c.output = append(c.output, resetBegin...)
 	if !c.hasResetStatements {
-		c.output, c.hasResetStatements = append(c.output, resetPreparation...), true
+		c.output, c.hasResetStatements = append(append(c.output, resetPreparation...), c.database.proofsParse...), true
 	}
 }
 
@@ -160,7 +173,7 @@ func (s *session) updateSettings() {
 	reset := request{messageType: pgwire.Execute, origin: forReset, commandCount: 3}
 	server.appendResetBegin()
 	if server.settings == discardedSettings {
-		server.output = appendCommand(server.output, "RESET ALL")
+		server.output = append(server.output, resetSettings...)
 		reset.commandCount++
 	}
 	const binaryFalse, binaryTrue = "\x00", "\x01"
@@ -168,12 +181,44 @@ func (s *session) updateSettings() {
 		binaryFalse, binaryTrue)
 	server.output = append(server.output, resetCommit...)
 	server.hasUnnamedStatement, server.settings = false, settings
-	server.expect(reset)
+	server.expectReset(reset)
+}
+
+func (c *serverConnection) expectReset(reset request) {
+	c.resetTime = time.Now()
+	c.expect(reset)
+}
+
+// awaitReset precedes a cancel request, which would end the session if it hit the reset. The server reports the end of
+// that only with the statement's replies, since a Flush would cost half a point read.
+func (s *session) awaitReset() {
+	const maxResetDuration = 250 * time.Millisecond
+	for s.failure == nil && s.server != nil {
+		head, remaining := s.server.requests.getHead(), maxResetDuration-time.Since(s.server.resetTime)
+		if head == nil || head.origin != forReset || remaining <= 0 {
+			return
+		}
+		timer := time.AfterFunc(remaining, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.changed.Broadcast()
+		})
+		s.changed.Wait()
+		timer.Stop()
+	}
 }
 
 // appendCleanup appends the commands that remove the last owner's state, and returns their number.
-func (c *serverConnection) appendCleanup(deallocates bool) (commandCount int) {
-	c.output, commandCount = append(c.output, resetCleanup...), len(cleanupCommands)
+func (c *serverConnection) appendCleanup(keepsProofs, deallocates bool) (commandCount int) {
+	c.output = pgwire.AppendStatementMessage(c.output, pgwire.Close, "")
+	commandCount = len(roleCommands) + 1 + len(cleanupCommands)
+	if keepsProofs {
+		c.output = append(append(append(append(c.output, resetRole...), proofsRead...), resetSettings...), proofsWrite...)
+		commandCount++
+	} else {
+		c.output = append(append(c.output, resetSettings...), resetRole...)
+	}
+	c.output = append(c.output, resetCleanup...)
 	if c.upstream.CanUnlock {
 		c.output = append(c.output, resetUnlock...)
 		commandCount++

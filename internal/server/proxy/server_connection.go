@@ -71,7 +71,9 @@ type serverConnection struct {
 	routinesID      uint64
 	// hasSessionLock means that the last probe has found an advisory lock, or has failed.
 	hasSessionLock bool
-	// mayHaveRunPrepare means that lastOwner has sent a text that could run SQL's PREPARE without a stored routine.
+	// resetTime is when the last reset was queued.
+	resetTime time.Time
+	// mayHaveRunPrepare means that lastOwner has sent a text that could run SQL's PREPARE.
 	mayHaveRunPrepare bool
 	// hasTemporaryBuffers means that temp_buffers can no longer be set, which no reset reverses.
 	hasTemporaryBuffers bool

@@ -75,7 +75,7 @@ func newSession(p *Proxy, socket *pgwire.Socket, identity *identity, application
 	s.routing.transaction.id, s.routing.lastShard = 1, rand.IntN(max(len(p.shardSides), 1))
 	s.state.routingSettings = identity.routingSettings
 	s.changed.L = &s.mutex
-	s.state.initialize(applicationName)
+	s.state.initialize(applicationName, identity.canSetSettings)
 	s.reader = pgwire.NewReader(pgwire.ReaderOptions{
 		BufferLength: clientBufferLength, MaxWholeLength: maxStatementLength, Budget: p.statementBudget,
 		WholeTypes: string([]byte{pgwire.Query, pgwire.Parse}),

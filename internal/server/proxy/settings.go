@@ -159,17 +159,24 @@ func newSettingSet(settings []setting) *settingSet {
 	slices.SortFunc(settings, func(a, b setting) int { return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.name, b.name)) })
 	set := &settingSet{settings: settings}
 	var placeholders []string
+	// statement_timeout comes last, so that it applies to no other command of the replay.
+	var timeout []byte
 	for _, entry := range settings {
-		if entry.kind == customSetting && entry.value == "" {
+		switch {
+		case entry.kind == customSetting && entry.value == "":
 			placeholders = append(placeholders, entry.name)
 			continue
+		case entry.name == "statement_timeout":
+			timeout = appendCall(nil, replayStatementName, entry.name, entry.value)
+		default:
+			set.replay = appendCall(set.replay, replayStatementName, entry.name, entry.value)
 		}
-		set.replay = appendCall(set.replay, replayStatementName, entry.name, entry.value)
 		set.replayCount++
 		if entry.name != "application_name" && entry.kind != roleSetting && entry.kind != customSetting {
 			set.hash += maphash.Comparable(hashSeed, entry)
 		}
 	}
+	set.replay = append(set.replay, timeout...)
 	if len(placeholders) > 0 {
 		set.replay = append(appendCall(nil, placeholderStatementName, strings.Join(placeholders, ",")), set.replay...)
 		set.replayCount++

@@ -113,7 +113,9 @@ func (p *Proxy) openSides() error {
 	}
 	for _, d := range p.databases[1:] {
 		p.initializeReferenceState(d)
+		d.proofsParse = encodeProofsParse(d.sides)
 	}
+	p.database.proofsParse = encodeProofsParse([]*side{p.sourceSide})
 	return nil
 }
 

@@ -50,13 +50,14 @@ type sessionState struct {
 	sequences                                    sequenceState
 }
 
-func (s *sessionState) initialize(applicationName string) {
+func (s *sessionState) initialize(applicationName string, canSetSettings bool) {
 	s.applicationName, s.settings = applicationName, noSettings
-	if applicationName != "" {
-		s.settings = &settingSet{
-			settings: []setting{{builtinSetting, "application_name", applicationName}},
-			replay:   appendCommand(nil, formatApplicationNameCommand(applicationName)), replayCount: 1,
-		}
+	if applicationName == "" {
+		return
+	}
+	s.settings = newSettingSet([]setting{{builtinSetting, "application_name", applicationName}})
+	if !canSetSettings {
+		s.settings.replay = appendCommand(nil, formatApplicationNameCommand(applicationName))
 	}
 }
 
@@ -138,6 +139,7 @@ func (s *session) recordEffects(statement *sqltext.Statement, arguments []byte) 
 	s.recordSequenceUse(flags)
 	s.recordBoundState(flags)
 	server.isPinnedForLife = server.isPinnedForLife || flags&sqltext.PinsSession != 0
+	server.mayHaveRunPrepare = server.mayHaveRunPrepare || statement.MayHideCommands || flags&sqltext.MayPrepare != 0
 	server.hasSessionPlans = server.hasSessionPlans || flags&sqltext.CachesSessionValue != 0
 	if hasNewName || flags&sqltext.MayChangeSession != 0 {
 		s.requestProbe(server)

@@ -88,15 +88,10 @@ const definitionsQuery = `WITH trees(name, tree, needs_write) AS (
 				OR confupdtype NOT IN ('a', 'r', ' ')) cascades
 		JOIN pg_class parent ON parent.oid = inhparent JOIN pg_class child ON child.oid = inhrelid`
 
-// dynamicCodeQuery is true if any routine could run a PREPARE, however a statement reaches it.
-const dynamicCodeQuery = `SELECT EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-	WHERE p.oid >= 16384 AND pronamespace IS DISTINCT FROM to_regnamespace($1)
-		AND (lanname NOT IN ('internal', 'sql', 'plpgsql') OR ` + routineBody + ` ~* 'execute|prepare'))`
-
 // statelessLibraries matches the libraries whose volatile functions are known to leave a session's state unchanged.
 const statelessLibraries = `/(autoinc|hstore|insert_username|moddatetime|pg_stat_statements|pgcrypto|postgis[^/]*|uuid-ossp)$`
 
-// Any other volatile function in C counts as dynamic SQL.
+// Any other volatile function in another language than SQL and PL/pgSQL counts as dynamic SQL.
 const allDefinitionsQuery = "SELECT *, false FROM (" + definitionsQuery + `) definitions
 	UNION ALL SELECT '', quote_ident(proname) || '()', false, false FROM pg_proc p
 		WHERE p.oid >= 16384 AND (probin IS NULL OR provolatile = 'v') AND prorettype <> 'trigger'::regtype
@@ -106,8 +101,9 @@ const allDefinitionsQuery = "SELECT *, false FROM (" + definitionsQuery + `) def
 	UNION ALL SELECT proname::text, 'DO', false, false FROM pg_proc
 		WHERE oid >= 16384 AND probin IS NULL AND (provolatile = 'v' OR prosrc ~* '\mopen\M')
 			AND pronamespace IS DISTINCT FROM to_regnamespace($1) AND proname !~ '^tablesplit_(fill|correct)_'
-	UNION ALL SELECT proname::text, 'EXECUTE command', false, false FROM pg_proc
-		WHERE oid >= 16384 AND provolatile = 'v' AND probin !~ '` + statelessLibraries + "'"
+	UNION ALL SELECT proname::text, 'EXECUTE command', false, false FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+		WHERE p.oid >= 16384 AND provolatile = 'v' AND lanname NOT IN ('internal', 'sql', 'plpgsql')
+			AND coalesce(probin, '') !~ '` + statelessLibraries + "'"
 
 // Catalog keeps the effects of the database's functions, views and triggers on a session, and the planner's catalog.
 //
@@ -120,7 +116,6 @@ type Catalog struct {
 	routing  atomic.Pointer[route.Catalog]
 	// checkTime is the getUptime at the start of the last check, and changeTime that of the last known DDL.
 	checkTime, changeTime, renewalTime atomic.Int64
-	hasHadDynamicCode                  atomic.Bool
 	// The fingerprints belong to the running read.
 	fingerprint, routingFingerprint int64
 
@@ -187,9 +182,6 @@ func (c *Catalog) GetEffects(statement *sqltext.Statement) sqltext.Effects {
 // GetRoutines returns what GetEffects uses. It returns another pointer after each change of a definition.
 func (c *Catalog) GetRoutines() *sqltext.Routines { return c.routines.Load() }
 
-// HasHadDynamicCode reports whether any check has found a routine that could run a PREPARE.
-func (c *Catalog) HasHadDynamicCode() bool { return c.hasHadDynamicCode.Load() }
-
 func (c *Catalog) readRoutines() (struct{}, error) {
 	checkTime := getUptime()
 	if err := c.source.runQueries(c.loadChanges); err != nil {
@@ -210,11 +202,6 @@ func (c *Catalog) loadChanges(ctx context.Context, connection *pgx.Conn) error {
 		return err
 	}
 	schema := pgx.Identifier{c.source.options.MetadataSchema}.Sanitize()
-	var hasDynamicCode bool
-	if err := connection.QueryRow(ctx, dynamicCodeQuery, schema).Scan(&hasDynamicCode); err != nil {
-		return err
-	}
-	c.hasHadDynamicCode.CompareAndSwap(false, hasDynamicCode)
 	rows, _ := connection.Query(ctx, allDefinitionsQuery, schema) // CollectRows returns the error.
 	definitions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[sqltext.Definition])
 	if err != nil {

@@ -164,7 +164,7 @@ func (c *classifier) readCommand(command token, l lexer, depth int) {
 		flags = MayChangeSession | Deallocates
 		c.readDeallocate(command, l, depth)
 	case "prepare":
-		flags |= MayChangeSession | DefersCode
+		flags |= MayChangeSession | DefersCode | MayPrepare
 	case "declare":
 		flags |= DefersCode
 	case "fetch", "move":
@@ -262,6 +262,9 @@ func (c *classifier) readExecute(l lexer, depth int) {
 	}
 	if operand.isWord("format") && l.readToken().isSymbol("(") {
 		operand = l.readToken()
+	}
+	if depth > 0 {
+		c.statement.Flags |= MayPrepare
 	}
 	if depth > 0 && (operand.kind != stringLiteral || hidesCommand(operand.text)) {
 		c.statement.Flags |= dynamicFlags

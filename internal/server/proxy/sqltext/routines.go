@@ -11,7 +11,7 @@ const sessionFlags = MayRunDDL | MayChangeSession | PinsSession | ReadsSequenceS
 
 // implicitFlags are the flags that each statement on tables gets from the definitions without a name.
 const implicitFlags = MayChangeSession | ChangesSettings | RunsDynamicCode | SetsUnlistedSetting | UsesUnlistedSetting |
-	SetsSeed | UsesSeed | DependsOnSession | CachesSessionValue
+	SetsSeed | UsesSeed | DependsOnSession | CachesSessionValue | MayPrepare
 
 // Definition is code in the database that a statement runs by mentioning Name. If Name is empty, any statement may run
 // it, as through an operator or a cast.
@@ -36,8 +36,8 @@ type Routines struct {
 	effects map[routineKey]Effects
 	// SettingNames has the custom settings that the definitions set or read.
 	SettingNames []string
-	// MayCacheSessionValue means that some definition has CachesSessionValue.
-	MayCacheSessionValue bool
+	// These mean that some definition has CachesSessionValue or MayPrepare.
+	MayCacheSessionValue, MayRunPrepare bool
 }
 
 // NewRoutines computes the effects of each definition and of all that it mentions.
@@ -61,6 +61,7 @@ func NewRoutines(definitions []Definition) *Routines {
 			if definition.IsImmutable && added.Flags&DependsOnSession != 0 {
 				added.Flags, routines.MayCacheSessionValue = added.Flags|CachesSessionValue, true
 			}
+			routines.MayRunPrepare = routines.MayRunPrepare || added.Flags&MayPrepare != 0
 			key := routineKey{name: definition.Name, needsWrite: definition.NeedsWrite}
 			effects := routines.effects[key]
 			if effects.Add(added) {

@@ -49,6 +49,8 @@ const (
 	// CachesSessionValue means that the text can reach an immutable function with DependsOnSession. The server
 	// evaluates that once, and keeps the result in a plan.
 	CachesSessionValue
+	// MayPrepare means that the text has a PREPARE, or dynamic SQL, of which any part can be one.
+	MayPrepare
 	// DefersCode means that the text has a PREPARE or a DECLARE, and RunsDeferredCode an EXECUTE, a FETCH or a MOVE.
 	DefersCode
 	RunsDeferredCode
@@ -58,7 +60,7 @@ const (
 )
 
 // DeferredFlags are the flags that an EXECUTE or a FETCH can have from its PREPARE or DECLARE.
-const DeferredFlags = ChangesSettings | ChangesLiteralSettings | RunsDynamicCode | SetsUnlistedSetting | UsesUnlistedSetting |
+const DeferredFlags = MayPrepare | ChangesSettings | ChangesLiteralSettings | RunsDynamicCode | SetsUnlistedSetting | UsesUnlistedSetting |
 	UsesSeed | CachesSessionValue
 
 const dynamicFlags = RunsDynamicCode | MayChangeSession | ChangesSettings | ChangesLiteralSettings | DependsOnSession

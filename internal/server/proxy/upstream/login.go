@@ -62,6 +62,8 @@ type Connection struct {
 	CanCleanSelectively bool
 	// CanReadSettings is false unless every role may call current_setting.
 	CanReadSettings bool
+	// CanSetSettings is false if the role may not call set_config.
+	CanSetSettings bool
 	// HasLoginTrigger means that the backend may have had state before its first statement.
 	HasLoginTrigger bool
 	Defaults        []Default
@@ -132,6 +134,7 @@ const privilegesQuery = `SELECT system_user IS NULL,
 			AND pg_catalog.has_function_privilege('pg_catalog.pg_prepared_statement()', 'EXECUTE')
 			AND pg_catalog.has_function_privilege('pg_catalog.setseed(float8)', 'EXECUTE') END,
 	pg_catalog.has_function_privilege('public', 'pg_catalog.current_setting(text)', 'EXECUTE'),
+	pg_catalog.has_function_privilege('pg_catalog.set_config(text, text, bool)', 'EXECUTE'),
 	EXISTS (SELECT FROM pg_catalog.pg_event_trigger WHERE evtevent = 'login' AND evtenabled <> 'D')`
 
 // readPrivileges sets IsTrusted and the role's privileges. Like trust, peer and ident ask for no password.
@@ -143,7 +146,9 @@ func (c *Connection) readPrivileges(settingNames []string) error {
 			c.Settings = append(c.Settings, pgwire.Parameter{Name: name, Value: string(fields.ReadValue())})
 			return
 		}
-		for _, flag := range []*bool{&c.IsTrusted, &c.CanUnlock, &c.CanCleanSelectively, &c.CanReadSettings, &c.HasLoginTrigger} {
+		for _, flag := range []*bool{
+			&c.IsTrusted, &c.CanUnlock, &c.CanCleanSelectively, &c.CanReadSettings, &c.CanSetSettings, &c.HasLoginTrigger,
+		} {
 			*flag = string(fields.ReadValue()) == "t"
 		}
 	})
