@@ -62,7 +62,7 @@ var (
 		"SELECT FROM pg_advisory_xact_lock(100 + {session})", "SELECT nextval('tickets') > 0, txid_current() > 0",
 		"SELECT open_notes('notes{name}');;FETCH ALL notes{name}", "COPY (SELECT * FROM notes ORDER BY id) TO STDOUT",
 		"DECLARE any{name} CURSOR FOR SELECT id FROM shipments WHERE account_id = {any} ORDER BY id;;FETCH any{name}",
-		"SELECT enter_label('{name}')", "SET CONSTRAINTS topic_parent, one_slot DEFERRED", "CLOSE ALL",
+		"SELECT enter_label('{name}')", "CLOSE ALL",
 	}
 	neutralStatements = []string{
 		"SELECT generate_series(1, 3)", "SET LOCAL app.label = '{name}'", "SELECT set_config('app.label', '{any}', true)",
@@ -70,7 +70,7 @@ var (
 	}
 	blockStatements = []string{
 		"SAVEPOINT point{name};;ROLLBACK TO point{name}", "SAVEPOINT kept{name};;RELEASE kept{name}",
-		"SET CONSTRAINTS one_slot IMMEDIATE",
+		"SET CONSTRAINTS one_slot IMMEDIATE", "SET CONSTRAINTS topic_parent, one_slot DEFERRED",
 	}
 )
 
