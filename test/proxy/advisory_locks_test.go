@@ -14,7 +14,7 @@ const (
 	hasLockWaiter = `SELECT EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
 		WHERE usename = 'application' AND NOT granted)`
 	hasNoTransaction = "SELECT count(*) = 0 FROM pg_stat_activity WHERE usename = 'application' AND state <> 'idle'"
-	// A client gets the reply to its COMMIT before the proxy ends the part on the source.
+	// The backend of a session that an earlier case has closed may not have ended yet.
 	hasNoAdvisoryLock = `SELECT NOT EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
 		WHERE usename = 'application' AND locktype = 'advisory')`
 	countLockedEvents = "SELECT count(*) FROM events WHERE account_id = {a} AND amount = 777"
@@ -126,9 +126,8 @@ func (c *freightCluster) testLostLockDuringCommit(holder, other sqlClient) {
 	other.run("COMMIT", countLockedEvents+" => 0")
 }
 
-// Once the last count is 0, remove the known issue.
 func (c *freightCluster) testLostLockOfPausedProxy(holder, other sqlClient) {
-	shards, result := c.startBlockedCommit(holder, other)
+	_, result := c.startBlockedCommit(holder, other)
 	nodes, proxyName := c.openNodes(), c.settings.ListNodes(config.RoleProxy)[0].Name
 	if err := nodes.SignalNode(proxyName, syscall.SIGSTOP); err != nil {
 		other.Fatal(err)
@@ -141,9 +140,16 @@ func (c *freightCluster) testLostLockOfPausedProxy(holder, other sqlClient) {
 	}()
 	nodes.WaitUntilPaused(proxyName)
 	c.connectClient(other, c.source.GetURL("source")).run(terminateLockHolder)
-	other.run("SELECT pg_try_advisory_xact_lock(4) => t", countLockedEvents+" => 0", "COMMIT")
-	shards.waitUntil(hasNoTransaction)
-	other.run(countLockedEvents+" => 1", "DELETE FROM events WHERE account_id = {a} AND amount = 777")
+	keyed, total := c.connectClient(other, c.proxyURL), c.connectClient(other, c.proxyURL)
+	for _, next := range []sqlClient{keyed, total} {
+		next.run("BEGIN", "SELECT pg_try_advisory_xact_lock_shared(4) => t")
+	}
+	keyedCount, totalCount := keyed.start(countLockedEvents), total.start("SELECT count(*) FROM events WHERE amount = 777")
+	other.run("COMMIT")
+	keyed.requireResult(keyedCount, "1")
+	total.requireResult(totalCount, "1")
+	keyed.run("COMMIT")
+	total.run("COMMIT", "DELETE FROM events WHERE account_id = {a} AND amount = 777")
 }
 
 func testWritesUnderAdvisoryLocks(holder, other sqlClient) {

@@ -142,7 +142,9 @@ func (g commitGenerator) generateEpisode() (exchanges []messages) {
 	return exchanges
 }
 
-func (g commitGenerator) choosePortal() string { return []string{"", fmt.Sprint("p", g.Uint32())}[g.IntN(2)] }
+func (g commitGenerator) choosePortal() string {
+	return []string{"", fmt.Sprint("p", g.Uint32())}[g.IntN(2)]
+}
 
 // encodeExchange returns a Query or a batch.
 func (g commitGenerator) encodeExchange(statements []string) (sent messages) {

@@ -32,6 +32,14 @@ func encodeExecute(portal string, rowLimit uint32) messages {
 	return messages{&pgproto3.Execute{Portal: portal, MaxRows: rowLimit}, &pgproto3.Sync{}}
 }
 
+func encodeCall(function uint32, arguments ...string) messages {
+	call := &pgproto3.FunctionCall{Function: function}
+	for _, argument := range arguments {
+		call.Arguments = append(call.Arguments, []byte(argument))
+	}
+	return messages{call}
+}
+
 func encodeCopy(text, rows string) messages {
 	return append(encodeQuery(text), &pgproto3.CopyData{Data: []byte(rows)}, &pgproto3.CopyDone{})
 }
@@ -88,6 +96,12 @@ var comparedScripts = map[string][]messages{
 	"a routine's cursor outlasts a keyed read": encodeQueries("BEGIN", "SELECT open_notes('opened')", readBalance, "FETCH opened"),
 	"cursors share their names over all sides": encodeQueries("BEGIN", declareOnA, "SELECT name FROM pg_cursors WHERE name = 'listing'",
 		"CLOSE ALL", declareOnA, "FETCH listing", "DECLARE listing CURSOR FOR TABLE notes"),
+	"a large object's descriptor outlasts a keyed read": encodeQueries("SELECT lo_from_bytea(901, 'first'), lo_from_bytea(902, 'second')",
+		"BEGIN", "SELECT lo_open(901, 262144)", readBalance, "SELECT lo_open(902, 262144)", "SELECT loread(0, 9)"),
+	"a FunctionCall reads a large object after a write": {
+		encodeQuery("SELECT lo_from_bytea(903, 'third')"), encodeQuery("BEGIN; " + addToBalance), encodeCall(952, "903", "262144"),
+		encodeCall(954, "0", "9"), encodeQuery("COMMIT"),
+	},
 	"a transaction id is no write": encodeQueries("BEGIN", "SELECT count(nextval('tickets')) FROM generate_series(1, 40)",
 		addToBalance, "SELECT txid_current() > 0", "COMMIT"),
 	"a ROLLBACK TO unbinds the transaction": encodeQueries("BEGIN", "SELECT FROM pg_advisory_xact_lock(1)", "SAVEPOINT point",
@@ -159,6 +173,21 @@ func TestCommitsApplyEveryEffectOnce(t *testing.T) {
 			writer.run(addToBalance)
 			reader.run(read+" => "+expected, "COMMIT")
 		}
+	})
+	runCase("an exported snapshot outlasts a keyed read, and binds its importer", func(exporter, importer sqlClient) {
+		expected := exporter.query(addToBalance + " RETURNING balance")
+		exporter.run("BEGIN")
+		snapshot := exporter.query("SELECT pg_export_snapshot()")
+		exporter.run(readBalance)
+		importer.run(addToBalance, beginRead, "SET TRANSACTION SNAPSHOT '"+snapshot+"'", readBalance+" => "+expected)
+	})
+	runCase("COMMIT PREPARED waits until the shards have its reference row", func(writer, other sqlClient) {
+		writer.run("BEGIN", "INSERT INTO carriers VALUES (4, 0)", "PREPARE TRANSACTION 'carrier'")
+		c.runCommand("pause", "shard/1")
+		commit := other.start("COMMIT PREPARED 'carrier'")
+		c.runCommand("resume", "shard/1")
+		other.requireResult(commit, "COMMIT PREPARED")
+		writer.run("UPDATE shipments SET carrier_id = 4 WHERE id = {a} => UPDATE 1")
 	})
 	runCase("an error has its position in the text", func(client, _ sqlClient) {
 		err := client.PgConn().Exec(client.Context(), "SELECT 'é'; SELECT missing FROM notes").Close()

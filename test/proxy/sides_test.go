@@ -172,7 +172,7 @@ func TestTransactionsOnDifferentSides(t *testing.T) {
 	})
 	runCase("no shard commits after the source has lost an advisory lock", c.testLostAdvisoryLocks)
 	runCase("a commit that waits is canceled when its advisory lock is lost", c.testLostLockDuringCommit)
-	runCase("known bug: a paused proxy's commit outlasts its advisory lock", c.testLostLockOfPausedProxy)
+	runCase("the next holder of a lost lock waits for a paused proxy's commit", c.testLostLockOfPausedProxy)
 	runCase("a write under an advisory lock commits and keeps the lock", testWritesUnderAdvisoryLocks)
 	runCase("a listener learns that it may have missed notifications", func(listener, writer sqlClient) {
 		listener.run("LISTEN events")

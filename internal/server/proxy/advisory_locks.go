@@ -9,6 +9,7 @@ import (
 
 // Advisory locks are on the source, and end with their backend, while the writes that they protect can be on a shard. So
 // the loss of any of its connections ends a session, and a commit on a shard follows a round trip to the locks' backend.
+// commit_locks.go covers the time from then on.
 
 // failWithConnection ends the session with err after lost has ended. It cancels a statement on another connection, since
 // a COMMIT that waits in a deferred check would still succeed after the proxy has disconnected.
@@ -23,6 +24,11 @@ func (s *session) failWithConnection(lost *serverConnection, err error) {
 // holdsSessionLock reports whether the session had an advisory lock at the end of its last transaction.
 func (s *session) holdsSessionLock() bool {
 	return s.findConnection(func(server *serverConnection) bool { return server.hasSessionLock }) != nil
+}
+
+// mayHoldLock includes the locks of the transaction.
+func (s *session) mayHoldLock() bool {
+	return s.routing.transaction.mayHoldAdvisoryLock || s.holdsSessionLock()
 }
 
 // findLockConnection returns the connection to the source if it may have an advisory lock, and otherwise nil.
@@ -45,10 +51,14 @@ func (s *session) findConnection(matches func(*serverConnection) bool) *serverCo
 
 // confirmAdvisoryLocks returns once the backend with the session's locks has answered. It changes no transaction.
 func (s *session) confirmAdvisoryLocks() error {
-	holder, current := s.findLockConnection(), s.server
+	holder := s.findLockConnection()
 	if holder == nil || !s.mayHaveWrittenShard() {
 		return nil
 	}
+	if err := s.takeCommitLocks(); err != nil {
+		return err
+	}
+	current := s.server
 	if err := s.switchServer(holder); err != nil {
 		return err
 	}

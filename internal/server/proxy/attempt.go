@@ -124,6 +124,11 @@ func (s *session) inspectReply(server *serverConnection, frame pgwire.Frame) boo
 // beginAttempt enters a destination, and queues the transaction's log and the side checks. It reports whether it has
 // queued anything, which can then fail.
 func (s *session) beginAttempt(chosen destination) (hasRequests bool, err error) {
+	if len(chosen.shards) > 0 && !chosen.side.isSource() {
+		if err := s.awaitEarlierHolders(chosen.side.database); err != nil {
+			return false, err
+		}
+	}
 	if err := s.awaitTotalForKeptPart(chosen.side); err != nil {
 		return false, err
 	}

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -96,7 +97,7 @@ func (s *session) handleReply(server *serverConnection, frame pgwire.Frame) (isF
 		}
 	case pgwire.CommandComplete, pgwire.EmptyQueryResponse, pgwire.PortalSuspended:
 		server.isCopyingIn = false
-		server.hasCommitted = server.hasCommitted || isForwarded && string(frame.GetBody()) == "COMMIT\x00"
+		server.hasCommitted = server.hasCommitted || isForwarded && bytes.HasPrefix(frame.GetBody(), []byte("COMMIT"))
 		if frame.Type == pgwire.CommandComplete && head.text != nil {
 			s.applyDeallocation(server, head, frame.GetBody())
 		}

@@ -67,6 +67,9 @@ func (s *session) chooseControlSide(found *subject, entry logEntry) (destination
 	chosen := destination{side: cmp.Or(found.side, s.getCurrentSide())}
 	switch {
 	case s.routing.transaction.isFailed:
+	case found.plan.Name == "transaction_snapshot":
+		// Only the source exports snapshots.
+		return destination{side: s.proxy.sourceSide, binds: true}, nil
 	case setsNamedConstraints(entry):
 		return destination{side: s.proxy.sourceSide}, s.checkShardConstraints(entry.text)
 	case found.plan.Kind == route.Tableless && !found.isRepeatable() && chosen.side.isSource() && s.isUnboundSnapshot():
@@ -110,6 +113,9 @@ func (s *session) runEnd(found *subject) error {
 	isCommit := plan.Control != route.Rollback && !transaction.isFailed
 	target := s.getCurrentSide()
 	if isCommit {
+		if err := s.detectPreparedReferenceChange(found); err != nil {
+			return s.refuseCommit(found.unit, err)
+		}
 		if err := s.requireOneWriteSide(); err != nil {
 			return s.refuseCommit(found.unit, err)
 		}

@@ -101,7 +101,7 @@ func (s *session) requireNewCursorName(name string) error {
 // One with a condition asks for the cursors that it names.
 func (s *session) findListedCursors(found *subject) (listed *side, _ error) {
 	cursors := s.routing.transaction.cursors
-	if len(cursors) == 0 || found.plan.Kind != route.Source || found.plan.Has(route.WritesSource) ||
+	if len(cursors) == 0 || found.text == nil || found.plan.Kind != route.Source || found.plan.Has(route.WritesSource) ||
 		!slices.Contains(found.text.Names, "pg_cursors") {
 		return nil, nil
 	}

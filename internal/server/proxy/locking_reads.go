@@ -35,11 +35,6 @@ func (s *session) runLockingRead(found *subject) error {
 	return s.awaitReplies()
 }
 
-// holdsClientLock reports whether the session may have an advisory lock that the client has taken.
-func (s *session) holdsClientLock() bool {
-	return s.routing.transaction.mayHoldAdvisoryLock || s.holdsSessionLock()
-}
-
 // awaitLockingReads is the holder's step. The commit stands whatever happens here, so only a failure of the session is
 // an error.
 func (s *session) awaitLockingReads() error {

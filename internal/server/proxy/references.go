@@ -165,6 +165,21 @@ func (p *Proxy) mayWriteReferences(plan *route.Plan) bool {
 		(plan.Has(route.WritesReference) || plan.Kind == route.CrossShardRead && plan.Has(route.WritesSource))
 }
 
+// detectPreparedReferenceChange precedes a commit. A COMMIT PREPARED can come from any session, so only the prepared
+// transaction's locks show that it has written a reference table.
+func (s *session) detectPreparedReferenceChange(found *subject) error {
+	if found.plan.Control != route.TwoPhase || found.text.Names[0] != "commit" || len(s.proxy.options.Group.ReferenceTables) == 0 {
+		return nil
+	}
+	var hasWriter bool
+	err := s.querySource(func() (err error) {
+		hasWriter, err = s.proxy.source.HasReferenceWriter(true)
+		return err
+	})
+	s.routing.hasChangedReferences = s.routing.hasChangedReferences || hasWriter
+	return err
+}
+
 // announceReferenceChange is the writer's step. It follows the transaction's writes, and sends nothing in it.
 func (s *session) announceReferenceChange() error {
 	if !s.routing.hasChangedReferences {

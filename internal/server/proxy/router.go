@@ -52,6 +52,7 @@ type routingState struct {
 	// endsImplicitBlock applies to the Query that is being sent. See implicitBlockEnd.
 	endsImplicitBlock bool
 
+	locks    heldLocks
 	listener listenerState
 	// describedTypes has the results of describeParameters under describedCatalog, by a hash of the Parse.
 	describedTypes   map[uint64]string

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -119,6 +120,17 @@ func (s *session) finishSending(sent sentUnit) error {
 	return nil
 }
 
+// usesServerState reports whether a statement may create or read something that belongs to its server's transaction,
+// such as a large object's descriptor, an exported snapshot or the start time.
+func (s *subject) usesServerState() bool {
+	isOfServer := func(name string) bool {
+		return slices.ContainsFunc([]string{"pg_", "txid_", "lo_", "loread", "lowrite"},
+			func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+	}
+	return s.text != nil && s.plan.Kind > route.Setting && (s.plan.Has(route.UsesStartTime) ||
+		s.text.Flags&sqltext.MayNameCurrentTime != 0 || slices.ContainsFunc(s.text.CalledNames, isOfServer))
+}
+
 // runsRoutine reports whether a statement can reach code whose effects on the transaction are unknown.
 func (s *session) runsRoutine(found *subject) bool {
 	if found.text == nil {
@@ -193,11 +205,12 @@ func (s *session) recordStatement(found *subject, chosen destination) {
 		transaction.cursors[plan.Name] = chosen.side
 	}
 	runsRoutine := s.runsRoutine(found)
-	if found.keepsState() || runsRoutine {
+	if found.keepsState() || runsRoutine || chosen.side.isSource() && found.usesServerState() {
 		s.server.part.hasState = true
 	}
-	transaction.mayHoldAdvisoryLock = transaction.mayHoldAdvisoryLock || plan.Has(route.UsesAdvisoryLock) ||
-		runsRoutine && chosen.side.isSource()
+	if plan.Has(route.UsesAdvisoryLock) || runsRoutine && chosen.side.isSource() {
+		s.recordAdvisoryLock()
+	}
 	// The statement may wait for a lock, so no read of the ownership from before it serves the next.
 	s.hasCheckedOwnership = s.hasCheckedOwnership && !s.server.part.hasState && !plan.Has(route.WritesSource)
 	if !found.usesPortal {

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
@@ -177,6 +178,11 @@ func (s *session) chooseDestination(subject *subject) (destination, error) {
 		}
 	}
 	switch {
+	case subject.text != nil && slices.Contains(subject.text.CalledNames, "pg_export_snapshot") && plan.Kind == route.Source:
+		// Its importer can read the total tables.
+		chosen, err := d.chooseSource(plan)
+		chosen.awaitsTotal = err == nil
+		return chosen, err
 	case plan.Kind == route.Source || plan.Kind == route.Prepare:
 		return d.chooseSource(plan)
 	case plan.Kind == route.Refused:

@@ -124,7 +124,9 @@ func (s *session) planSubject(found *subject) error {
 		return nil
 	}
 	if found.text == nil {
-		found.plan = opaquePlan
+		if found.plan = opaquePlan; found.unit.getFirstType() == pgwire.FunctionCall {
+			return s.planFunctionCall(found)
+		}
 		return nil
 	}
 	if err := s.refreshCatalog(found.text); err != nil {

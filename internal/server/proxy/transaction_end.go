@@ -12,8 +12,11 @@ import (
 func (s *session) endTransaction(isCommit bool) error {
 	transaction := &s.routing.transaction
 	defer transaction.end()
+	if transaction.mayHoldAdvisoryLock {
+		s.routing.locks = heldLocks{}
+	}
 	// The session must not release a lock, nor end, while the commit is in progress.
-	isUnderLock := isCommit && s.mayHaveWrittenShard() && s.holdsClientLock()
+	isUnderLock := isCommit && s.mayHaveWrittenShard() && s.mayHoldLock()
 	if !isUnderLock && !s.hasOtherParts() {
 		return nil
 	}

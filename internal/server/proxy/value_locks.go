@@ -108,6 +108,7 @@ func (s *session) lockValues(lookup *route.RowLookup) (tableRights, error) {
 		return tableRights{}, err
 	}
 	server.part.hasState, routing.transaction.valueLockCount = true, lockCount
+	s.recordAdvisoryLock()
 	values := routing.attempt.values
 	return tableRights{canWrite: values[0] == "t", canRead: values[1] == "t", hasRowSecurity: values[2] == "t"}, nil
 }

@@ -195,6 +195,9 @@ func (s *session) awaitTotal(plan *route.Plan) error {
 	if err := s.leaveUnneededServer(); err != nil {
 		return err
 	}
+	if err := s.awaitEarlierHolders(s.proxy.databases[1:]...); err != nil {
+		return err
+	}
 	s.proxy.metrics.totalReadCount.Add(1)
 	for deadline := time.Now().Add(heldRowTimeout); ; {
 		s.routing.totalWaitTime = time.Now()

@@ -44,8 +44,9 @@ type Source struct {
 	// lifetime ends at Interrupt.
 	lifetime  context.Context
 	Interrupt context.CancelFunc
-	// writeLockReads limits the server to one read of pg_locks at a time.
-	writeLockReads batcher[[]writeLocks]
+	// Each of these limits the server to one read of pg_locks at a time.
+	writeLockReads    batcher[[]writeLocks]
+	advisoryLockReads batcher[[]advisoryLock]
 	// routingLoader belongs to the Catalog's running read.
 	routingLoader catalogquery.Loader
 
@@ -76,7 +77,7 @@ func Open(options Options) (*Source, error) {
 		return nil, err
 	}
 	s.Ownership, s.Catalog, s.LockingReads = newOwnershipGuard(s), newCatalog(s), newLockingReads(s)
-	s.writeLockReads.read = s.readWriteLocks
+	s.writeLockReads.read, s.advisoryLockReads.read = s.readWriteLocks, s.readAdvisoryLocks
 	return s, nil
 }
 
