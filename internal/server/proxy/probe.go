@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
@@ -123,7 +122,7 @@ func (s *session) finishProbe() {
 		server.needsProbe, server.hasSessionLock, server.hasProbeStatement = true, true, false
 		return
 	}
-	settings, others := splitState(rows)
+	settings, others := s.splitState(rows)
 	server.isPinned, server.hasSessionLock = len(others) > 0, len(listNames(others, advisoryLock)) > 0
 	server.hasBoundSetting = len(listNames(others, boundSetting)) > 0
 	s.mergeSettings(server, settings)
@@ -134,12 +133,19 @@ func (s *session) finishProbe() {
 }
 
 // splitState returns the rows that can be replayed, and the others.
-func splitState(rows []setting) (settings, others []setting) {
-	index := slices.IndexFunc(rows, func(row setting) bool { return row.kind >= boundSetting })
-	if index < 0 {
-		return rows, nil
+func (s *session) splitState(rows []setting) (settings, others []setting) {
+	for _, row := range rows {
+		if row.name == textSearchSetting && s.server.database.isSource() && len(s.proxy.shardSides) > 0 &&
+			s.proxy.source.Catalog.GetRouting().IsMissingTextSearch(row.value) {
+			row.kind = boundSetting
+		}
+		if row.kind < boundSetting {
+			settings = append(settings, row)
+		} else {
+			others = append(others, row)
+		}
 	}
-	return rows[:index:index], rows[index:]
+	return settings, others
 }
 
 func listNames(rows []setting, kind settingKind) (names []string) {
