@@ -54,7 +54,9 @@ var ddlWrappers = []func(string) string{
 	func(text string) string { return text },
 	func(text string) string { return text },
 	func(text string) string { return "DO $block$ BEGIN " + text + "; END $block$" },
-	func(text string) string { return "DO $block$ BEGIN EXECUTE '' || $text$" + text + "$text$; END $block$" },
+	func(text string) string {
+		return "DO $block$ BEGIN EXECUTE '' || $text$" + text + "$text$; END $block$"
+	},
 	func(text string) string { return "SELECT run_sql($text$" + text + "$text$)" },
 }
 

@@ -30,6 +30,7 @@ const (
 		CREATE FUNCTION set_context(name text, value text) RETURNS text RETURN set_config('app.' || name, value, false);
 		CREATE FUNCTION set_local_context(name text, value text) RETURNS text LANGUAGE sql
 			AS $$ SELECT set_config('app.' || name, value, true) $$;
+		CREATE TEXT SEARCH CONFIGURATION words (COPY = english);
 		CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE command; END $$;
 		CREATE FUNCTION mark_update() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.amount := -1; RETURN NEW; END $$;
 		CREATE TRIGGER mark_update BEFORE UPDATE ON events FOR EACH ROW EXECUTE FUNCTION mark_update()`
@@ -53,11 +54,24 @@ func startStateCluster(t *testing.T) *freightCluster {
 		t.Fatal(err)
 	}
 	unconfigured.runCommand("cluster", "up", "--dir", directory)
+	c.requireStateRefusalInReport()
 	c.runCommand("start")
 	c.runCommand("wait", "--until", "ready")
 	c.runHandoff("cutover", "--relax-constraints", "--accept-unsupported-queries")
 	runSQL(t, c.shards.GetURL("postgres"), "ALTER ROLE application SET TimeZone = 'Asia/Tokyo'")
 	return c
+}
+
+// requireStateRefusalInReport takes a cluster whose source owns every shard.
+func (c *freightCluster) requireStateRefusalInReport() {
+	client := sqlClient{c.T, c.connect(c.proxyURL)}
+	defer func() { _ = client.Close(c.Context()) }()
+	client.run("SELECT setseed(0)", "UPDATE accounts SET balance = random() WHERE id = -1 => UPDATE 0")
+	// The exit status is that of a report with a refusal.
+	report, err := c.tryCommand("queries")
+	if output := fmt.Sprint(string(report), err); !strings.Contains(output, "calls random") {
+		c.Fatalf("the report lacks the refusal of random after setseed:\n%s", output)
+	}
 }
 
 // openStateSession logs in to the proxy and to the unsplit database as user.

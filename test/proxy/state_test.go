@@ -34,6 +34,9 @@ var stateCases = map[string][]string{
 		"SELECT set_context('other', 'x')", "SELECT current_setting('app.other') FROM accounts WHERE id = {a}", updateB,
 		"UPDATE accounts SET balance = length(current_setting('app.other')) WHERE id = {a} => TS005",
 	},
+	"a text search configuration that the shards lack": {
+		"SET default_text_search_config = words", "SELECT to_tsvector('The Words') FROM accounts WHERE id = {a}", updateB + " => TS005",
+	},
 	"dynamic SQL":                       {"SET ROLE tenant", "SELECT run('SET app.account = {a}')"},
 	"a statement of SQL's PREPARE":      {"SET ROLE tenant", "PREPARE p AS SELECT set_config('app.account', $1, false)", "EXECUTE p('{a}')"},
 	"a change on a shard, under a lock": {becomeTenantA, "BEGIN", "SELECT pg_advisory_xact_lock(2)", updateB, setAccountOnB, "COMMIT"},

@@ -63,8 +63,8 @@ func (s *session) recordDiscard() {
 	}
 }
 
-// checkBoundState returns an error if holder has state that the statement may use.
-func (s *session) checkBoundState(found *subject, holder *serverConnection) error {
+// checkBoundState returns a refusal if holder has state that the statement may use.
+func (s *session) checkBoundState(found *subject, holder *serverConnection) *route.Refusal {
 	if found.text == nil || holder.boundState == (boundState{}) {
 		return nil
 	}
@@ -83,24 +83,39 @@ func (s *session) checkBoundState(found *subject, holder *serverConnection) erro
 	}
 }
 
+// findStateRefusal returns the first result of checkBoundState for the connections to the databases that matches accepts.
+func (s *session) findStateRefusal(found *subject, matches func(*database) bool) (refusal *route.Refusal) {
+	s.findConnection(func(holder *serverConnection) bool {
+		if matches(holder.database) {
+			refusal = s.checkBoundState(found, holder)
+		}
+		return refusal != nil
+	})
+	return refusal
+}
+
 // requireBoundState refuses a statement that may use the state of another connection than the one to target.
-func (s *session) requireBoundState(found *subject, target *side) (err error) {
-	if found.unit.runsStatement() && !s.routing.transaction.isFailed {
-		s.findConnection(func(holder *serverConnection) bool {
-			if holder.database != target.database {
-				err = s.checkBoundState(found, holder)
-			}
-			return err != nil
-		})
+func (s *session) requireBoundState(found *subject, target *side) error {
+	refusal := s.findStateRefusal(found, func(d *database) bool { return d != target.database })
+	if refusal == nil || !found.unit.runsStatement() || s.routing.transaction.isFailed {
+		return nil
 	}
-	return err
+	return refusal
 }
 
 // needsStateOfSource reports whether a statement may use state that only the connection to the source has.
 func (s *session) needsStateOfSource(found *subject) bool {
-	return s.findConnection(func(holder *serverConnection) bool {
-		return holder.database.isSource() && s.checkBoundState(found, holder) != nil
-	}) != nil
+	return s.findStateRefusal(found, (*database).isSource) != nil
+}
+
+// predictStateRefusal returns what a write to a shard would get after the cutover. A trigger that sets and reads a
+// computed name would do both on that shard.
+func (s *session) predictStateRefusal(found *subject) *route.Refusal {
+	refusal := s.findStateRefusal(found, (*database).isSource)
+	if refusal == errUnlistedSetting && s.getEffects(found.text, found.arguments).Flags&sqltext.SetsUnlistedSetting != 0 {
+		return nil
+	}
+	return refusal
 }
 
 // findUnreadConnection returns a connection that may have committed a change of the session, and has had no probe since.

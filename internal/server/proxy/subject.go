@@ -224,6 +224,7 @@ func (s *session) recordTraffic(found *subject) {
 	if s.state.routingSettings.hasSnapshotIsolation() {
 		routing.tracker.DefaultIsolation = route.RepeatableRead
 	}
+	routing.tracker.StateRefusal = s.predictStateRefusal(found)
 	routing.parameters = appendParameters(routing.parameters[:0], found.parameterTypes, found.arguments)
 	for _, statement := range found.query.Statements {
 		routing.tracker.RecordStatement(statement, routing.parameters)

@@ -24,6 +24,8 @@ type Tracker struct {
 	// has a value. The Tracker follows SET of either, but cannot see their other sources.
 	DefaultIsolation route.Isolation
 	HasNamedKey      bool
+	// StateRefusal applies to the next statement if that changes a shard, which lacks some state of the session.
+	StateRefusal *route.Refusal
 
 	recorder    *Recorder
 	prepared    map[string]route.Statement
@@ -118,6 +120,9 @@ func (t *Tracker) recordUse(statement route.Statement, parameters []route.Parame
 	kind, refusal := t.classify(statement, parameters)
 	if kind == route.CrossShardRead && statement.Has(route.ReadsSystemColumn) {
 		refusal = route.ErrSystemColumn
+	}
+	if statement.Has(route.WritesShard | route.LocksShard) {
+		refusal = cmp.Or(refusal, t.StateRefusal)
 	}
 	result := verdict{route: kind.String()}
 	if refusal != nil {
