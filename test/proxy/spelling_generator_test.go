@@ -87,6 +87,7 @@ var commonTemplates = []string{
 	"WITH changed AS (UPDATE events SET number = number WHERE shipment_id = {id} RETURNING 1) SELECT count(*) FROM changed",
 	"SELECT total, carriers.id FROM accounts, carriers WHERE accounts.id = {key} ORDER BY 2",
 	"SELECT count(*) FROM shipments WHERE size IS NULL",
+	"SET default_text_search_config = words; SELECT to_tsvector(note) FROM shipments WHERE id = {id}; RESET default_text_search_config",
 	"SELECT {expression} FROM shipments WHERE account_id = {key} ORDER BY id",
 	"SELECT {expression} FROM shipments WHERE id = {id}",
 	"?UPDATE shipments SET note = {expression}::text WHERE id = {id} RETURNING note",

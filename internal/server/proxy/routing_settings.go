@@ -12,7 +12,7 @@ import (
 
 // routingSettings has the values, as the server has reported them, that a statement's route depends on.
 type routingSettings struct {
-	searchPath, defaultIsolation, shardKey string
+	searchPath, defaultIsolation, textSearchConfiguration, shardKey string
 	// role is "none" if the current role is sessionUser.
 	role, sessionUser    string
 	transformsNullEquals bool
@@ -21,7 +21,8 @@ type routingSettings struct {
 }
 
 var routingSettingNames = []string{
-	"search_path", "default_transaction_isolation", "role", "session_authorization", "transform_null_equals", route.KeySetting,
+	"search_path", "default_transaction_isolation", "role", "session_authorization", "transform_null_equals",
+	"default_text_search_config", route.KeySetting,
 }
 
 // routingSettingsQuery takes routingSettingNames in $1. It is much faster than a read of pg_settings.
@@ -49,6 +50,8 @@ func (r routingSettings) override(settings []setting) routingSettings {
 			r.sessionUser = entry.value
 		case "transform_null_equals":
 			r.transformsNullEquals = entry.value == "on"
+		case "default_text_search_config":
+			r.textSearchConfiguration = entry.value
 		case route.KeySetting:
 			r.shardKey = entry.value
 		}
@@ -84,11 +87,19 @@ func (s *session) getEnvironment() route.Environment {
 	if user == "none" {
 		user = settings.sessionUser
 	}
-	return route.Environment{
+	environment := route.Environment{
 		SearchPath: settings.searchPath, User: user, TemporaryNames: settings.temporaryNames,
 		TransformsNullEquals: settings.transformsNullEquals,
 		HasBackslashEscapes:  s.state.hasBackslashEscapes, HasOtherEncoding: s.state.hasOtherEncoding,
 	}
+	if environment.HasOtherEncoding {
+		environment.Encoding = s.getClientEncoding()
+	}
+	// A cutover has compared the login's own value with that on the shards.
+	if settings.textSearchConfiguration != s.identity.routingSettings.textSearchConfiguration {
+		environment.TextSearchConfiguration = settings.textSearchConfiguration
+	}
+	return environment
 }
 
 // hasSnapshotIsolation reports whether the transaction is above read committed.

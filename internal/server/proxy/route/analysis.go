@@ -228,6 +228,9 @@ func (a *analysis) chooseRoute() {
 	}
 	a.checkCompleteness()
 	plan := a.plan
+	if plan.Has(ReadsShard) { // A shard's connection could not take the session's settings.
+		a.addTextSearchObject(a.query.environment.TextSearchConfiguration)
+	}
 	plan.Flags |= a.hiddenFlags
 	if a.isExplainOnly {
 		plan.Flags &^= writeFlags | GeneratesKey | AssignsKey

@@ -50,6 +50,9 @@ type Column struct {
 	HasComputedDefault bool
 	// IsGenerated means that the default is from a sequence, or a random UUID. UsesStartTime means that it calls now().
 	IsGenerated, UsesStartTime bool
+
+	// customSources has the types that a user's cast or = relates to the column's. BuildCatalog sets it.
+	customSources []uint32
 }
 
 // ForeignKey is a validated foreign key between co-located tables. It joins rows of one shard key (R24).
@@ -189,8 +192,7 @@ func BuildCatalog(definitions Definitions, readTexts func(ids []string) map[stri
 	}
 	c.schemas = slices.Sorted(maps.Keys(schemas))
 	c.indexSignatures(definitions.Signatures)
-	c.computeReach(definitions.Code)
-	c.findMissingOverloads(definitions.Signatures)
+	c.computeReach(definitions.Code, definitions.Signatures)
 	c.hasMissingTextSearch = slices.ContainsFunc(definitions.Objects, func(object Object) bool {
 		return object.Kind == TextSearchObject && c.isMissingObject(object)
 	})

@@ -230,6 +230,9 @@ func (a *analysis) planDDL(statement ast.Node) {
 	if a.plan.Kind == GroupDDL {
 		return
 	}
+	if a.evaluatesGroupReader(statement) {
+		a.plan.Kind, a.plan.Flags = CrossShardRead, a.plan.Flags|ReadsShard
+	}
 	a.visitNodes(fields, func(node ast.Node) bool {
 		if constraint, isConstraint := node.(*ast.Constraint); isConstraint && constraint.Pktable != nil {
 			if table := a.findTable(constraint.Pktable); table != nil && table.ShardKey != "" {
@@ -238,6 +241,23 @@ func (a *analysis) planDDL(statement ast.Node) {
 		}
 		return true
 	})
+}
+
+// evaluatesGroupReader reports whether DDL may run code that reads a co-located table on the rows of another table, as
+// for a new column's default or the validation of a check.
+func (a *analysis) evaluatesGroupReader(statement ast.Node) bool {
+	switch statement.(type) {
+	case *ast.AlterTableStmt, *ast.AlterDomainStmt, *ast.IndexStmt:
+		validates := slices.ContainsFunc(a.lexemes, func(l lexeme) bool { return l.matches("validate") })
+		return slices.ContainsFunc(summarize(a.lexemes).uses, func(use codeKey) bool {
+			flags := a.catalog.reach[use]
+			if validates {
+				flags |= a.catalog.reach[codeKey{use.name, OnUpdate}]
+			}
+			return flags&ReadsShard != 0
+		})
+	}
+	return false
 }
 
 // checkDDLTarget sets the kind GroupDDL if node names an object of the group.

@@ -41,7 +41,7 @@ func (a *analysis) openTable(name *ast.RangeVar, event Event) *relation {
 		a.occurrences = append(a.occurrences, result.occurrence)
 		a.addTableCode(table, event)
 	} else if a.addHidden(tableName, a.catalog.getImplicitReach(tableName)); event != OnRead {
-		a.addHidden(tableName, a.catalog.reach[codeKey{tableName, event}])
+		a.addHidden(tableName, a.catalog.getWriteReach(tableName, event, a.lexemes))
 	}
 	for i, column := range table.Columns {
 		result.columns[i].name, result.columns[i].types = column.Name, typeSet{column.TypeOID}
@@ -61,7 +61,7 @@ func (a *analysis) openOtherRelation(schema, name string, event Event) *relation
 	}
 	if event != OnRead {
 		a.plan.Flags |= WritesSource
-		flags |= a.catalog.reach[codeKey{name, event}]
+		flags |= a.catalog.getWriteReach(name, event, a.lexemes)
 	}
 	a.addHidden(name, flags)
 	return result

@@ -43,7 +43,9 @@ func (a *analysis) checkObjects(node ast.Node, visible *scope) {
 	if use.isOperator {
 		name = "the operator " + use.name
 	}
-	a.addHidden(name, risk.flags)
+	if a.addHidden(name, risk.flags); use.isOperator && risk.mayFailOnShard && risk.flags&NeedsSource != 0 {
+		a.missingOperator = use.name
+	}
 	a.prefersSource = a.prefersSource || risk.mayFailOnShard
 	if risk.mayBeCustomEquality {
 		a.customEqualities = append(a.customEqualities, node)
@@ -137,14 +139,18 @@ func (a *analysis) checkTextSearchName(argument ast.Node) {
 		return
 	}
 	a.plan.dependsOnHoles = true
-	if schema, name := splitName(readNames(a.lexemes[index].text)); a.isMissingObject(TextSearchObject, schema, name) {
+	text, _ := decodeString(a.lexemes[index].text, false)
+	a.addTextSearchObject(text)
+}
+
+func (a *analysis) addTextSearchObject(qualifiedName string) {
+	if schema, name := splitName(readNames(qualifiedName)); a.isMissingObject(TextSearchObject, schema, name) {
 		a.addHidden("the text search configuration "+name, NeedsSource)
 	}
 }
 
-// readNames returns the parts of the qualified name in a string constant.
-func readNames(literal string) (names []string) {
-	text, _ := decodeString(literal, false)
+// readNames returns the parts of a qualified name.
+func readNames(text string) (names []string) {
 	for _, part := range readLexemes(lexer{text: text}, nil, len(text)) {
 		if part.isName() {
 			names = append(names, part.text)

@@ -113,6 +113,8 @@ const (
 	HasSeveralCommands
 	// RunsUnknownCode means that it runs SQL which the planner cannot see. Only the server can tell what that has locked.
 	RunsUnknownCode
+	// namesMissingOperator is set for code with the symbol of an operator that the shards lack.
+	namesMissingOperator
 )
 
 // KeySetting is the setting by which a client names the shard key. A comment does so as /* KeySetting='42' */.
@@ -212,6 +214,10 @@ type Environment struct {
 	HasBackslashEscapes bool
 	// HasOtherEncoding means that client_encoding is not UTF8.
 	HasOtherEncoding bool
+	// Encoding is client_encoding. It may be "" unless HasOtherEncoding.
+	Encoding string
+	// TextSearchConfiguration is default_text_search_config if the session has changed it, and otherwise "".
+	TextSearchConfiguration string
 }
 
 // Parameter is one value of a Bind.

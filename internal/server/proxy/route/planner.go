@@ -65,7 +65,7 @@ func (p *Planner) PlanText(catalog *Catalog, environment Environment, text strin
 			return query
 		}
 	}
-	query := &Query{Text: text, catalog: catalog, environment: environment}
+	query := &Query{Text: text, lexedText: maskTrailingBytes(text, environment.Encoding), catalog: catalog, environment: environment}
 	query.Statements = query.firstStatement[:0]
 	for _, plan := range p.findPlans(query) {
 		query.Statements = append(query.Statements, Statement{Plan: plan, query: query})
@@ -84,6 +84,7 @@ func (p *Planner) findPlans(query *Query) []*Plan {
 	key = append(append(key, 0, 0), query.environment.SearchPath...)
 	key = append(append(key, 0), query.environment.User...)
 	key = append(append(key, 0), query.environment.TemporaryNames...)
+	key = append(append(key, 0), query.environment.TextSearchConfiguration...)
 	if query.environment.TransformsNullEquals {
 		key = append(key, 1)
 	}

@@ -132,6 +132,8 @@ type proofState struct {
 	locksReference bool
 	// readerName is the first name through which the statement may read a co-located table.
 	readerName string
+	// missingOperator is one that the statement uses, and that the shards do not get.
+	missingOperator string
 }
 
 // pendingCall is a call of a routine that may use a co-located table.
@@ -153,7 +155,7 @@ func (a *analysis) deferCall(call *ast.FuncCall, visible *scope) bool {
 // analyzeStatement proves one statement of SQL, and returns its analysis and its result. Both are nil after a failure.
 func (f *frame) analyzeStatement(text string) (a *analysis, result *relation) {
 	p := f.proof
-	query := &Query{Text: text, catalog: p.catalog}
+	query := &Query{Text: text, lexedText: text, catalog: p.catalog}
 	_, query.holes = scanShape(query.newLexer(), nil, nil)
 	statement := readLexemes(query.newLexer(), query.holes, maxLexemeCount)
 	remainingSteps := minStepCount
@@ -214,6 +216,9 @@ func (a *analysis) proveStatement(node ast.Stmt) (result *relation) {
 		p.report(false, "takes an advisory lock, which no session of another database sees: %s", shape)
 	case flags&WritesReference != 0 || a.locksReference:
 		p.report(false, "writes or locks a reference table, of which a shard has only a copy: %s", shape)
+	}
+	if a.missingOperator != "" {
+		p.report(false, "needs operator %s, which you must create on the shards: %s", a.missingOperator, shape)
 	}
 	for _, call := range a.calls {
 		p.analyzeCall(a, call)

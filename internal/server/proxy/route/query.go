@@ -14,6 +14,8 @@ type Query struct {
 	// Statements has at least one element.
 	Statements []Statement
 
+	// lexedText has the same tokens as Text has on the server. See maskTrailingBytes.
+	lexedText   string
 	catalog     *Catalog
 	environment Environment
 	holes       []token
@@ -37,7 +39,7 @@ type rewrite struct {
 }
 
 func (q *Query) newLexer() lexer {
-	return lexer{text: q.Text, hasBackslashEscapes: q.environment.HasBackslashEscapes}
+	return lexer{text: q.lexedText, hasBackslashEscapes: q.environment.HasBackslashEscapes}
 }
 
 // IsCurrent reports whether PlanText would give the same Query now.

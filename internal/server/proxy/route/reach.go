@@ -135,13 +135,19 @@ func findWriteEvent(body lexemes, index int) Event {
 	return OnRead
 }
 
-func (c *Catalog) computeReach(code []Code) {
+func (c *Catalog) computeReach(code []Code, signatures Signatures) {
 	c.reach = map[codeKey]reach{}
 	summaries := make([]summary, len(code))
 	for i := range code {
 		summaries[i] = summarize(readLexemes(lexer{text: code[i].Body}, nil, len(code[i].Body)))
 	}
 	c.findUsedByGroup(code, summaries)
+	c.propagateReach(code, summaries)
+	c.findMissingOverloads(signatures)
+	c.propagateReach(code, summaries)
+}
+
+func (c *Catalog) propagateReach(code []Code, summaries []summary) {
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for i, current := range code {
@@ -251,4 +257,13 @@ func (c *Catalog) getImplicitReach(name string) reach {
 		return flags | NeedsSource
 	}
 	return 0
+}
+
+// getWriteReach returns the reach of statement's write of a relation outside the co-located tables.
+func (c *Catalog) getWriteReach(name string, event Event, statement lexemes) reach {
+	flags := c.reach[codeKey{name, event}]
+	if event == OnUpdate && slices.ContainsFunc(statement, func(l lexeme) bool { return l.matches("default") }) {
+		flags |= c.reach[codeKey{name, OnInsert}] & ReadsShard
+	}
+	return flags
 }

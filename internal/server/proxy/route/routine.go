@@ -99,7 +99,7 @@ func (c *Catalog) indexSignatures(signatures Signatures) {
 	}
 }
 
-// findMissingOverloads follows computeReach. Its rules are those by which pgddl finds what the shards get.
+// findMissingOverloads needs the reach of the functions. Its rules are those by which pgddl finds what the shards get.
 func (c *Catalog) findMissingOverloads(signatures Signatures) {
 	c.missingCasts, c.ambiguousNames = map[uint32][]uint32{}, map[routineKey]bool{}
 	namedExtensions := map[string]bool{}
@@ -130,16 +130,42 @@ func (c *Catalog) findMissingOverloads(signatures Signatures) {
 		if c.isMissing(routine) || routine.isCustomEquality() || c.getOperatorReach(routine) != 0 {
 			c.ambiguousNames[key] = true
 		}
+		if key.isOperator && c.isMissing(routine) {
+			c.reach[codeKey{routine.Name, OnOperator}] |= namesMissingOperator
+		}
+		if types := routine.ParameterTypes; key == (routineKey{"=", true}) && routine.Schema != systemSchema &&
+			routine.Extension == "" && len(types) == 2 {
+			c.addCustomConversion(types[0], types[1])
+			c.addCustomConversion(types[1], types[0])
+		}
 	}
 	for _, conversion := range signatures.Casts {
 		if conversion.IsBuiltin || !c.hasTypesOnShards(conversion.Source, conversion.Target) {
 			continue
+		}
+		if conversion.Function != "" && conversion.Extension == "" {
+			c.addCustomConversion(conversion.Source, conversion.Target)
 		}
 		if conversion.IsAutomatic {
 			c.automaticReach |= c.reach[codeKey{conversion.Function, OnCall}] & ReadsShard
 		}
 		if !conversion.IsInGroup && !isCopied(conversion.Extension, conversion.Function, conversion.Source, conversion.Target) {
 			c.missingCasts[conversion.Target] = append(c.missingCasts[conversion.Target], conversion.Source)
+		}
+	}
+}
+
+// addCustomConversion records a function by which a value of one type becomes, or is compared with, one of another.
+func (c *Catalog) addCustomConversion(source, target uint32) {
+	sources := []uint32{source}
+	if source == pgtype.TextOID || source == pgtype.VarcharOID {
+		sources = []uint32{pgtype.TextOID, pgtype.VarcharOID}
+	}
+	for _, table := range c.tables {
+		for _, column := range table.Columns {
+			if column.TypeOID == target && source != target {
+				column.customSources = append(column.customSources, sources...)
+			}
 		}
 	}
 }

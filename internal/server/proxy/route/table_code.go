@@ -48,7 +48,7 @@ type CrossShardCode struct {
 func (c *Catalog) ListCrossShardCode() []*CrossShardCode { return c.crossShardCode }
 
 // tableCodeFlags has what a statement of a TableCode needs for the planner to parse it.
-const tableCodeFlags = ReadsShard | UsesAdvisoryLock | WritesSource
+const tableCodeFlags = ReadsShard | UsesAdvisoryLock | WritesSource | namesMissingOperator
 
 // fillTexts gives their SQL to the expressions and routines that analyzeTableCode may parse.
 func (c *Catalog) fillTexts(definitions Definitions, readTexts func(ids []string) map[string]string) {
@@ -76,8 +76,12 @@ func (c *Catalog) fillTexts(definitions Definitions, readTexts func(ids []string
 func (c *Catalog) analyzeTableCode(code []*TableCode) {
 	uses, found := map[codeKey][]codeKey{}, map[codeKey]*CrossShardCode{}
 	for _, current := range code {
-		table := c.tables[current.Table]
-		if table == nil || c.reach[codeKey{current.ID, OnCall}]&tableCodeFlags == 0 {
+		table, flags := c.tables[current.Table], c.reach[codeKey{current.ID, OnCall}]
+		if table == nil {
+			continue
+		}
+		table.UsesStartTime = table.UsesStartTime || current.Function != "" && flags&UsesStartTime != 0
+		if flags&tableCodeFlags == 0 {
 			continue
 		}
 		proof := &confinementProof{catalog: c, code: current, table: table, uses: map[codeKey]bool{}}

@@ -189,6 +189,10 @@ func (r *valueReader) appendText(texts []string, element datum, outermost *cast,
 		}
 	}
 	text, result := normalizeDatum(element, column)
+	// A user's function is trusted to keep a canonical text. The planner does not know an enum's labels.
+	if slices.Contains(column.customSources, element.typeOID) && (column.Type == EnumType || text != element.text) {
+		result = unknown
+	}
 	if r.statement.query.environment.HasOtherEncoding && strings.ContainsFunc(text, isNotASCII) {
 		result = unknown
 	}

@@ -67,7 +67,7 @@ func (a *analysis) walk(expression any, visible *scope) {
 			}
 		case *ast.FuncCall:
 			if !a.deferCall(node, visible) {
-				a.addCall(node)
+				a.addCall(node, visible)
 			}
 		case *ast.TypeName:
 			a.addType(node)
@@ -132,7 +132,11 @@ func (a *analysis) findObject(kind ObjectKind, schema, name string) (found *Obje
 	return found, hidesGroup
 }
 
-func (a *analysis) addCall(call *ast.FuncCall) {
+func (a *analysis) isWholeRow(arguments []ast.Node, visible *scope) bool {
+	return len(arguments) == 1 && a.getRow(arguments[0], visible) != nil
+}
+
+func (a *analysis) addCall(call *ast.FuncCall, visible *scope) {
 	if call == a.sequenceName {
 		return
 	}
@@ -144,6 +148,8 @@ func (a *analysis) addCall(call *ast.FuncCall) {
 		flags |= a.catalog.getImplicitReach(name)
 	}
 	switch {
+	case name == "pg_typeof" && a.isWholeRow(getItems(call.Args), visible): // A shard's row type has its schema.
+		flags |= NeedsSource
 	case found == nil && schema != systemSchema: // It is temporary, or newer than the catalog.
 		flags |= opaqueReach
 	case found != nil && found.Schema != systemSchema && !found.IsInGroup:
@@ -173,7 +179,8 @@ func (a *analysis) addSequence(arguments []ast.Node) bool {
 		return false
 	}
 	literal := a.lexemes[index]
-	schema, name := splitName(readNames(literal.text))
+	text, _ := decodeString(literal.text, false)
+	schema, name := splitName(readNames(text))
 	if found, _ := a.findObject(Relation, schema, name); found == nil || !found.IsInGroup {
 		return false
 	}
@@ -203,7 +210,7 @@ func (a *analysis) addType(typeName *ast.TypeName) {
 		a.addRewrite(typeName.Names.Items[len(typeName.Names.Items)-1].(*ast.String).SVal)
 	case found.Schema != systemSchema && !found.IsInGroup:
 		a.addHidden("the type "+name, NeedsSource)
-	case strings.HasPrefix(name, "reg") && name != "regconfig" && a.hiddenFlags&UsesSequence == 0:
+	case found.Schema == systemSchema && strings.HasPrefix(name, "reg") && name != "regconfig" && a.hiddenFlags&UsesSequence == 0:
 		a.addHidden("the type "+name, NeedsSource)
 	}
 }

@@ -8,6 +8,7 @@ func TestImplicitCallsReachTheGroup(t *testing.T) {
 		CREATE EXTENSION tablefunc; CREATE EXTENSION pgcrypto;
 		CREATE FUNCTION has_shipment(int8) RETURNS bool LANGUAGE sql AS 'SELECT EXISTS (SELECT FROM shipments WHERE id = $1)';
 		CREATE TABLE claims (shipment_id int8 CHECK (has_shipment(shipment_id))); CREATE TABLE users (id int8);
+		CREATE TABLE defaults (is_known bool DEFAULT has_shipment(1));
 		CREATE DOMAIN shipment_reference AS int8 CHECK (has_shipment(VALUE));
 		CREATE TYPE dispute AS (shipments shipment_reference[]); CREATE TABLE disputes (dispute dispute);
 		CREATE FUNCTION add_count(float8, text) RETURNS float8 LANGUAGE sql AS 'SELECT $1 + count(*) FROM shipments';
@@ -34,6 +35,12 @@ func TestImplicitCallsReachTheGroup(t *testing.T) {
 		read across shards: SELECT FROM crosstab('SELECT 1, 2, 3') t (a int, b int)
 		read across shards: SELECT row_security_active('shipments') FROM shipments WHERE account_id = 1
 		read across shards: SELECT tableoid FROM shipments WHERE account_id = 1
+		read across shards: SELECT pg_typeof(s) FROM shipments s WHERE account_id = 1
+		read across shards: ALTER TABLE users ADD is_known bool DEFAULT has_shipment(1)
+		read across shards: ALTER TABLE claims VALIDATE CONSTRAINT claims_shipment_id_check
+		read across shards: UPDATE defaults SET is_known = DEFAULT
+		source: UPDATE defaults SET is_known = true
+		source: ALTER TABLE claims ADD note text
 		source: DELETE FROM claims
 		source: SELECT gen_salt('bf'), normal_rand(1, 0, 1) FROM users
 		no table: SELECT 1 + 2, date_trunc('day', now()), format('%s', random())

@@ -19,6 +19,7 @@ const (
 
 const codeTables = freightTables + `
 	CREATE EXTENSION refint; CREATE EXTENSION moddatetime; CREATE EXTENSION "uuid-ossp"; CREATE EXTENSION tablefunc;
+	CREATE EXTENSION pg_trgm; ALTER TABLE accounts ADD name text;
 	ALTER TABLE shipments ADD billed_id bigint, ADD parent_id bigint REFERENCES shipments, ADD UNIQUE (id, code),
 		ADD token uuid DEFAULT uuid_generate_v4();
 	CREATE TABLE legs (id bigserial PRIMARY KEY, account_id bigint NOT NULL, first int NOT NULL, second int NOT NULL,
@@ -107,6 +108,8 @@ const triggerCases = `
 	unproved shipments: UPDATE carriers SET weight = 1 WHERE id = NEW.carrier_id
 	unproved shipments: PERFORM FROM carriers WHERE id = NEW.carrier_id FOR SHARE
 	unproved shipments: LOCK events
+	unproved accounts: IF NEW.name % 'admin' THEN RETURN NULL; END IF
+	confined accounts: NEW.weight := NEW.weight % 10; v := v % 2
 	unproved shipments: NEW.weight := 1 ### 2
 	unproved shipments: PERFORM FROM crosstab('SELECT 1, 2, 3') t (a int, b int)`
 

@@ -52,10 +52,6 @@ SELECT json_agg(json_build_object(
       JOIN pg_type ON pg_type.oid = type AND typtype <> 'd' LEFT JOIN pg_collation ON pg_collation.oid = attcollation
       LEFT JOIN defaults ON (adrelid, adnum) = (relation, number)
     WHERE relation = tables.oid),
-  'UsesStartTime', EXISTS (
-    SELECT FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid WHERE tgrelid = tables.oid
-      AND prosrc ~* '\m((now|transaction_timestamp)\s*\(|current_time|localtime)'
-      AND pronamespace::regnamespace::text !~ '^"?tablesplit_'),
   'MayReadReference', EXISTS (
     SELECT FROM pg_policy WHERE polrelid = tables.oid AND concat(polqual, polwithcheck) ~ ':relid |:funcid [0-9]{5}'),
   'UniqueKeys', (
