@@ -20,7 +20,7 @@ the operator's consent:
 | Verdict | Example | The proxy |
 |---|---|---|
 | Certain | `WHERE id = NEW.billed_id` without a foreign key | Refuses the write. A named shard key lifts that for a trigger, and not for a policy |
-| Unknown | A computed `EXECUTE`, C code, an advisory lock | Runs the write. An advisory lock that only triggers take works |
+| Unknown | A computed `EXECUTE`, C code, an advisory lock, an insert that the fence checks | Runs the write. An advisory lock that only triggers take works |
 
 ## What went wrong
 
@@ -31,7 +31,7 @@ the operator's consent:
 - A relaxed constraint is recognized by its definition, so that it can be renamed. A second trigger with the same function
   passed a migration for that reason. The definition of code now includes its name.
 - `x IN (SELECT ...)` confined only the outer table. The usual policy needs the other direction, which holds if the subquery has no
-  limit, aggregate or `DISTINCT`.
+  limit, aggregate or `DISTINCT`. A scalar subquery with rows on several shards loses its error that way, which is accepted.
 
 ## Not proved, although right
 

@@ -11,6 +11,8 @@ Found by models that compared the proxy with an unsplit database, and by one tha
 | `c IS NULL` under `NOT NULL NOT VALID`, or on a composite | One shard's rows | `attnotnull` was taken as proof | Only a validated constraint on a scalar counts |
 | A unique key with `DEFAULT current_setting(...)` | 23503 at random | Any default counted as generated | Only one that the shard can draw again does. The rest get `TS005` |
 | A named key of a shard that has not moved | Old rows of other shards | The source has all rows | The statement waits for the total tables |
+| A user's cast from text, or `=` with text | Another key than the function's | The text was read by the type's input function | Only a text that is already canonical counts |
+| `E'...'` with a Shift JIS character that ends in the byte of `\` | A comment was read as a condition | The lexer ignored the encoding | Such bytes are masked |
 | `/* GET /x?tablesplit.shard_key=c */` | One shard's count | The pattern was not anchored | The comment must be a list of tags |
 
 - **Wrong guess:** a lookup could call `META.compute_shard`. An idle proxy looks a row up before it learns of an `abort`, which
@@ -19,4 +21,4 @@ Found by models that compared the proxy with an unsplit database, and by one tha
   named key that is not ASCII under another encoding. A named key on the source waits like a read across shards.
 - **Not built:** a check by the shard that the statement's key is its own. It would have to evaluate the key in the statement's
   context, because each of these bugs came from the context and none from the spelling.
-- **Tests:** `go test ./test/proxy -run 'RandomSpellings|CodeThatLeaves'`, `go test ./internal/server/proxy/source -run Stored`.
+- **Tests:** `go test ./test/proxy -run 'RandomSpellings|CodeThatLeaves'`, `go test ./internal/server/proxy/source -run 'Stored|Unvalidated'`.

@@ -7,10 +7,12 @@
   operator, which was bound to the first shard's function.
 - **Fix:** The planner infers the arguments' possible types for a name with such an overload, and sends the statement to the source
   if the server may choose it. A write is refused only if that choice is certain, or a shard would replace it silently.
-  Such an operator or cast is no longer created for shards that are schemas.
+  A session whose `default_text_search_config` the shards lack stays on the source. `check` names an operator that only a
+  trigger's body uses. An operator or cast that reads the group is no longer created for shards that are schemas.
 - **Options:** By name alone, intarray's `+` would have refused `SET balance = balance + 1`. Copying every overload to the shards
   would make `start` depend on extensions that no table uses. `debug_print_parse` gives the server's exact choice, but writes each
   statement to its log.
 - **Cost:** none for a cached plan. A statement whose choice depends on a number's digits, or that names a text search configuration
   while the shards lack some, is planned at each execution.
+- **Not fixed:** rows that were added to an extension's table are still not copied or compared.
 - **Tests:** `go test ./internal/server/proxy/source -run Overload`, `go test ./test/proxy -run RandomSpellings`.

@@ -70,5 +70,9 @@ func TestCodeThatLeavesItsShardIsNamedAndRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireFailure([]string{`trigger "late"`}, "migrate", path)
-	client.run("SELECT count(*) FROM pg_trigger WHERE tgname = 'late' => 0")
+	client.run(
+		addTrigger+" => TS005", "SELECT count(*) FROM pg_trigger WHERE tgname = 'late' => 0",
+		"CREATE OR REPLACE FUNCTION credit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM moves; END' => TS005",
+		"CREATE TRIGGER late AFTER INSERT ON moves FOR EACH ROW EXECUTE FUNCTION credit()",
+	)
 }

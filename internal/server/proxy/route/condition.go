@@ -55,7 +55,10 @@ func (a *analysis) getCondition(node ast.Node, visible *scope) *condition {
 			return &condition{isDisjunction: true}
 		}
 		if a.isOperator(predicate.Name, "=") && !slices.Contains(a.customEqualities, ast.Node(predicate)) {
-			return a.getComparison(predicate, visible)
+			result := a.getComparison(predicate, visible)
+			a.restrictSubquery(predicate.Lexpr, result)
+			a.restrictSubquery(predicate.Rexpr, result)
+			return result
 		}
 	case *ast.SubLink:
 		subquery := a.subqueries[predicate]
@@ -68,10 +71,7 @@ func (a *analysis) getCondition(node ast.Node, visible *scope) *condition {
 			for i, field := range getRowFields(predicate.Testexpr) {
 				result.addEquality(a.getOperand(field, visible), subquery.getOperand(i))
 			}
-			if a.frame != nil && subquery.input != nil {
-				// Only the subquery's rows that equal the tested value matter, as in a correlated EXISTS.
-				subquery.input.addCondition(result)
-			}
+			a.restrictSubquery(predicate, result)
 			return result
 		}
 	}

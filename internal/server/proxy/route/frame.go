@@ -205,6 +205,11 @@ func (a *analysis) getRow(node ast.Node, visible *scope) *relation {
 
 // getVariableOperand is getOperand for the expressions by which only a routine names a row's column.
 func (a *analysis) getVariableOperand(node ast.Node, visible *scope) (result *operand, isHandled bool) {
+	if len(a.aliases) > 0 {
+		if alias := a.aliases[a.describeExpression(node)]; alias != nil {
+			return alias, true
+		}
+	}
 	switch node := node.(type) {
 	case *ast.ParamRef:
 		if parameter := a.frame.variables["$"+strconv.Itoa(node.Number)]; parameter != nil {

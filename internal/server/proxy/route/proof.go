@@ -134,6 +134,8 @@ type proofState struct {
 	readerName string
 	// missingOperator is one that the statement uses, and that the shards do not get.
 	missingOperator string
+	// aliases has the results of findRowAliases, by describeExpression.
+	aliases map[string]*operand
 }
 
 // pendingCall is a call of a routine that may use a co-located table.
@@ -194,6 +196,9 @@ func (a *analysis) proveStatement(node ast.Stmt) (result *relation) {
 	case *ast.CallStmt:
 		a.walk(statement.Funccall, visible)
 	default:
+		if a.frame.row != nil {
+			a.findRowAliases(statement.(*ast.SelectStmt).WhereClause, visible)
+		}
 		result = a.analyzeQuery(statement, visible)
 		if query, isQuery := statement.(*ast.SelectStmt); isQuery && len(getItems(query.FromClause)) == 0 {
 			for _, target := range getItems(query.TargetList) {
@@ -208,7 +213,10 @@ func (a *analysis) proveStatement(node ast.Stmt) (result *relation) {
 	flags, shape := a.plan.Flags|a.hiddenFlags, describeText(a.query.Text, a.lexemes)
 	switch isConfined := a.confineOccurrences() == nil && len(a.plan.lookups) == 0; {
 	case !isConfined:
-		p.report(true, "may use rows of another shard key: %s", shape)
+		// The fence refuses a new row of another shard, so an insert alone either is right or fails.
+		isCertain := len(a.plan.lookups) > 0 || a.conflictRefusal != nil ||
+			slices.ContainsFunc(a.occurrences, func(rows *occurrence) bool { return !rows.isConfined && !rows.isInserted })
+		p.report(isCertain, "may use rows of another shard key: %s", shape)
 		return nil
 	case a.hiddenFlags&ReadsShard != 0:
 		p.report(false, "may use rows of another shard key through %q: %s", a.readerName, shape)

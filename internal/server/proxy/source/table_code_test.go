@@ -91,7 +91,7 @@ const triggerCases = `
 	crossing shipments: FOR i IN 1..(SELECT count(*) FROM events) LOOP END LOOP
 	crossing shipments: RAISE 'has %', (SELECT count(*) FROM events)
 	crossing shipments: DECLARE n int DEFAULT (SELECT count(*) FROM events); BEGIN END
-	crossing shipments: INSERT INTO events (account_id) VALUES (NEW.billed_id)
+	crossing shipments: INSERT INTO events (account_id) SELECT id FROM accounts WHERE id = NEW.billed_id
 	crossing shipments: v := NEW.account_id; LOOP PERFORM recount(v); v := v + 1; END LOOP
 	crossing shipments: v := NEW.account_id; GET DIAGNOSTICS v = ROW_COUNT; PERFORM recount(v)
 	crossing shipments: v := NEW.account_id; FOREACH v IN ARRAY ARRAY[1] LOOP PERFORM recount(v); END LOOP
@@ -108,6 +108,7 @@ const triggerCases = `
 	unproved shipments: UPDATE carriers SET weight = 1 WHERE id = NEW.carrier_id
 	unproved shipments: PERFORM FROM carriers WHERE id = NEW.carrier_id FOR SHARE
 	unproved shipments: LOCK events
+	unproved shipments: INSERT INTO events (account_id) VALUES (NEW.billed_id)
 	unproved accounts: IF NEW.name % 'admin' THEN RETURN NULL; END IF
 	confined accounts: NEW.weight := NEW.weight % 10; v := v % 2
 	unproved shipments: NEW.weight := 1 ### 2
@@ -119,6 +120,14 @@ const definitionCases = `
 	confined: CREATE POLICY NAME ON events USING (EXISTS (SELECT FROM accounts a WHERE a.id = account_id AND a.weight > 0))
 	confined: CREATE POLICY NAME ON events USING (weight > 0 OR shipment_id IN (SELECT id FROM shipments WHERE weight > 0))
 	confined: CREATE POLICY NAME ON events USING (has_shipment(shipment_id)) WITH CHECK (EXISTS (TABLE carriers))
+	confined: CREATE POLICY NAME ON events USING (account_id = (SELECT id FROM accounts WHERE name = current_user))
+	confined: CREATE POLICY NAME ON events USING (account_id = ANY (ARRAY(SELECT id FROM accounts WHERE weight > 0)))
+	confined: CREATE POLICY NAME ON events USING (account_id = current_setting('a.b', true)::int8 AND NOT EXISTS (SELECT FROM accounts WHERE id = current_setting('a.b', true)::int8))
+	crossing: CREATE POLICY NAME ON events USING (account_id = current_setting('a.b')::int8 AND EXISTS (SELECT FROM accounts WHERE id = current_setting('a.c')::int8))
+	crossing: CREATE POLICY NAME ON events USING (account_id = current_setting('a.b')::int8 OR EXISTS (SELECT FROM accounts WHERE id = current_setting('a.b')::int8))
+	crossing: CREATE POLICY NAME ON events USING (account_id = (SELECT max(id) FROM accounts))
+	crossing: CREATE POLICY NAME ON events USING (weight = (SELECT weight FROM accounts WHERE name = current_user))
+	crossing: CREATE POLICY NAME ON events USING (NOT account_id = (SELECT id FROM accounts WHERE name = current_user))
 	confined: CREATE POLICY NAME ON stops USING (EXISTS (TABLE accounts))
 	crossing: CREATE POLICY NAME ON events USING (EXISTS (SELECT FROM accounts WHERE id = current_setting('a.b')::int8))
 	crossing: CREATE POLICY NAME ON events USING (true) WITH CHECK (has_shipment(weight))
