@@ -37,6 +37,12 @@ var stateCases = map[string][]string{
 	"a text search configuration that the shards lack": {
 		"SET default_text_search_config = words", "SELECT to_tsvector('The Words') FROM accounts WHERE id = {a}", updateB + " => TS005",
 	},
+	"a computed call": {becomeTenantA, "DO $$ BEGIN EXECUTE 'SELECT ' || 'enter_' || concat('tenant') || '({b}::text, false)'; END $$"},
+	"a routine of the same transaction": {
+		becomeTenantA, "BEGIN", "CREATE FUNCTION pg_temp.f() RETURNS text RETURN set_config('app.account', '{b}', true)",
+		"SELECT pg_temp.f()", readB, "ROLLBACK",
+	},
+	"a cursor":                          {becomeTenantA, "BEGIN", "DECLARE c CURSOR FOR SELECT enter_tenant('{b}', true)", readB, "FETCH c", readB, "COMMIT"},
 	"dynamic SQL":                       {"SET ROLE tenant", "SELECT run('SET app.account = {a}')"},
 	"a statement of SQL's PREPARE":      {"SET ROLE tenant", "PREPARE p AS SELECT set_config('app.account', $1, false)", "EXECUTE p('{a}')"},
 	"a change on a shard, under a lock": {becomeTenantA, "BEGIN", "SELECT pg_advisory_xact_lock(2)", updateB, setAccountOnB, "COMMIT"},

@@ -189,10 +189,11 @@ func (c *serverConnection) expectReset(reset request) {
 	c.expect(reset)
 }
 
+const maxResetDuration = 250 * time.Millisecond
+
 // awaitReset precedes a cancel request, which would end the session if it hit the reset. The server reports the end of
 // that only with the statement's replies, since a Flush would cost half a point read.
 func (s *session) awaitReset() {
-	const maxResetDuration = 250 * time.Millisecond
 	for s.failure == nil && s.server != nil {
 		head, remaining := s.server.requests.getHead(), maxResetDuration-time.Since(s.server.resetTime)
 		if head == nil || head.origin != forReset || remaining <= 0 {

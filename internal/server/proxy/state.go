@@ -45,9 +45,9 @@ type sessionState struct {
 
 	// literalSettingsVersion counts the statements that may have changed one of sqltext.LiteralSettings.
 	literalSettingsVersion uint64
-	// hasChangedCatalog and hasChangedLiteralSettings apply to the current transaction.
-	hasChangedCatalog, hasChangedLiteralSettings bool
-	sequences                                    sequenceState
+	// These apply to the current transaction.
+	hasChangedCatalog, hasCreatedRoutine, hasChangedLiteralSettings bool
+	sequences                                                       sequenceState
 }
 
 func (s *sessionState) initialize(applicationName string, canSetSettings bool) {
@@ -97,6 +97,11 @@ func (s *sessionState) appendParameterChanges(output []byte, parameters []pgwire
 func (s *session) getEffects(statement *sqltext.Statement, arguments []byte) sqltext.Effects {
 	catalog := s.proxy.source.Catalog
 	own := catalog.GetEffects(statement)
+	// The catalog lacks the transaction's own routines, and the lexer assumes standard_conforming_strings.
+	if s.state.hasCreatedRoutine && len(statement.CalledNames) > 0 ||
+		s.state.hasBackslashEscapes && statement.MayHideCommands && strings.Contains(statement.Text, `\'`) {
+		own.Flags |= sqltext.DynamicFlags
+	}
 	if len(statement.SettingParameters) == 0 && own.Flags&sqltext.RunsDeferredCode == 0 {
 		return own
 	}
@@ -150,6 +155,8 @@ func (s *session) recordEffects(statement *sqltext.Statement, arguments []byte) 
 		state.hasChangedLiteralSettings = true
 	}
 	state.hasChangedCatalog = state.hasChangedCatalog || flags&sqltext.ChangesCatalog != 0
+	state.hasCreatedRoutine = state.hasCreatedRoutine || statement.Flags&sqltext.ChangesCatalog != 0 &&
+		(slices.Contains(statement.Names, "function") || slices.Contains(statement.Names, "procedure"))
 }
 
 // addStoredSettingNames makes the probe ask for each custom setting that the database's code names. No query can list
@@ -170,6 +177,7 @@ func (s *session) finishTransaction() {
 		s.proxy.source.Catalog.RecordChange()
 		// The DDL may belong to a later transaction of the pipeline.
 		s.state.hasChangedCatalog = s.server.requests.getLength() > 0
+		s.state.hasCreatedRoutine = s.state.hasCreatedRoutine && s.state.hasChangedCatalog
 	}
 }
 

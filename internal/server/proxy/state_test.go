@@ -217,7 +217,7 @@ func TestStateThatTheProxyCannotSeeDoesNotLeak(t *testing.T) {
 	role := createName("role")
 	f.exec(f.admin, "CREATE ROLE "+role+" ROLE "+f.user)
 	first, second := f.connect(), f.connect()
-	f.exec(first, "CREATE SEQUENCE numbers", "CREATE FUNCTION run(sql text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT 1; ' || reverse(sql); END $$")
+	f.exec(first, "CREATE SEQUENCE numbers", "CREATE FUNCTION run(sql text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'NOTIFY unused; ' || reverse(sql); END $$")
 	var calls []string
 	for _, sql := range []string{
 		"SET app.tenant = 7", "LISTEN channel", "SELECT pg_advisory_lock(1)", "CREATE TEMP TABLE scratch (id int)",
@@ -240,7 +240,7 @@ func TestUndetectedSeedAndPrepareDoNotLeak(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.exec(f.admin, restriction,
-				"CREATE FUNCTION run(sql text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT 1; ' || reverse(sql); END $$")
+				"CREATE FUNCTION run(sql text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'NOTIFY unused; ' || reverse(sql); END $$")
 			seededValue := f.queryValue(f.admin, "SET seed = 0.5; SELECT random()")
 			first, second := f.connect(), f.connect()
 			const leak = `SELECT run(reverse('SET seed = 0.5')), run(reverse('PREPARE "Leaked" AS SELECT 1'))`
@@ -262,7 +262,7 @@ func TestUndetectedSeedAndPrepareDoNotLeak(t *testing.T) {
 func TestUndetectedPrepareDoesNotLeakWithoutStoredRoutines(t *testing.T) {
 	f := newFixture(t)
 	first, second := f.connect(), f.connect()
-	f.exec(first, "DO $$ BEGIN EXECUTE 'SELECT 1; ' || reverse('1 TCELES SA dekael ERAPERP'); END $$")
+	f.exec(first, "DO $$ BEGIN EXECUTE 'NOTIFY unused; ' || reverse('1 TCELES SA dekael ERAPERP'); END $$")
 	f.requireCode(f.tryExec(second, "EXECUTE leaked"), "26000")
 }
 

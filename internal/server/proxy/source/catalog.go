@@ -82,6 +82,8 @@ const definitionsQuery = `WITH trees(name, tree, needs_write) AS (
 		WHERE NOT tgisinternal AND pronamespace IS DISTINCT FROM to_regnamespace($1)
 	UNION ALL SELECT '` + LoginTriggerName + `', quote_ident(proname) || '()', false
 		FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid WHERE evtevent = 'login'
+	UNION ALL SELECT a.proname, quote_ident(p.proname) || '()', false FROM pg_aggregate JOIN pg_proc a ON a.oid = aggfnoid
+		JOIN pg_proc p ON p.oid IN (aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggmfinalfn) WHERE a.oid >= 16384
 	UNION ALL SELECT parent.relname, 'UPDATE ' || quote_ident(child.relname), true
 		FROM (SELECT inhparent, inhrelid FROM pg_inherits
 			UNION SELECT confrelid, conrelid FROM pg_constraint WHERE confdeltype NOT IN ('a', 'r', ' ')

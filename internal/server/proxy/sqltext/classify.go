@@ -165,8 +165,10 @@ func (c *classifier) readCommand(command token, l lexer, depth int) {
 		c.readDeallocate(command, l, depth)
 	case "prepare":
 		flags |= MayChangeSession | DefersCode | MayPrepare
-	case "declare":
-		flags |= DefersCode
+	case "declare", "open":
+		if (depth == 0) == (command.text == "declare") {
+			flags |= DefersCode
+		}
 	case "fetch", "move":
 		flags |= RunsDeferredCode
 	case "do":
@@ -251,38 +253,4 @@ func dependsOnSession(name string) bool {
 		slices.ContainsFunc([]string{"current_", "has_", "pg_", "inet_client"}, func(prefix string) bool {
 			return strings.HasPrefix(name, prefix) && name != "pg_catalog"
 		})
-}
-
-// readExecute takes the lexer behind an EXECUTE.
-func (c *classifier) readExecute(l lexer, depth int) {
-	operand := l.readToken()
-	if operand.isName() {
-		c.statement.ExecutedNames = append(c.statement.ExecutedNames, operand.text)
-		c.statement.Flags |= RunsDeferredCode
-	}
-	if operand.isWord("format") && l.readToken().isSymbol("(") {
-		operand = l.readToken()
-	}
-	if depth > 0 {
-		c.statement.Flags |= MayPrepare
-	}
-	if depth > 0 && (operand.kind != stringLiteral || hidesCommand(operand.text)) {
-		c.statement.Flags |= dynamicFlags
-	}
-}
-
-// hidesCommand takes the literal with which dynamic SQL begins, and reports whether that leaves its effects open.
-func hidesCommand(literal string) bool {
-	l := lexer{rest: literal}
-	first := l.readToken()
-	if first.kind != word || l.rest == "" {
-		return true
-	}
-	// format can complete the name of a function.
-	for previous, current := first, l.readToken(); current.kind != endOfText; previous, current = current, l.readToken() {
-		if previous.isSymbol("%") && current.isName() && strings.HasPrefix(l.rest, "(") && first.isWord("select") {
-			return true
-		}
-	}
-	return false
 }

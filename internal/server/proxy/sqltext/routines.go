@@ -6,7 +6,7 @@ import (
 )
 
 // sessionFlags are the flags that a statement gets from the code that it runs.
-const sessionFlags = MayRunDDL | MayChangeSession | PinsSession | ReadsSequenceState | MayWrite | ChangesLiteralSettings |
+const sessionFlags = DefersCode | MayRunDDL | MayChangeSession | PinsSession | ReadsSequenceState | MayWrite | ChangesLiteralSettings |
 	RunsRoutine | implicitFlags
 
 // implicitFlags are the flags that each statement on tables gets from the definitions without a name.

@@ -34,7 +34,7 @@ const (
 	MayRunDDL
 	// ChangesSettings means that the text can change a setting, if only for its transaction.
 	ChangesSettings
-	// RunsDynamicCode means that the text can run a command that no text shows. It comes with dynamicFlags.
+	// RunsDynamicCode means that the text can run a command that no text shows. It comes with DynamicFlags.
 	RunsDynamicCode
 	// SetsUnlistedSetting means that the text can set a name that CustomSettings lacks. With PinsSession the value can
 	// outlast the transaction.
@@ -51,7 +51,7 @@ const (
 	CachesSessionValue
 	// MayPrepare means that the text has a PREPARE, or dynamic SQL, of which any part can be one.
 	MayPrepare
-	// DefersCode means that the text has a PREPARE or a DECLARE, and RunsDeferredCode an EXECUTE, a FETCH or a MOVE.
+	// DefersCode means that the text has a PREPARE, a DECLARE or an OPEN, and RunsDeferredCode an EXECUTE, a FETCH or a MOVE.
 	DefersCode
 	RunsDeferredCode
 	// RunsRoutine means that the text can reach a DO block, a procedure, a trigger, or a function that is volatile or
@@ -63,7 +63,8 @@ const (
 const DeferredFlags = MayPrepare | ChangesSettings | ChangesLiteralSettings | RunsDynamicCode | SetsUnlistedSetting | UsesUnlistedSetting |
 	UsesSeed | CachesSessionValue
 
-const dynamicFlags = RunsDynamicCode | MayChangeSession | ChangesSettings | ChangesLiteralSettings | DependsOnSession
+// DynamicFlags are those of a command that no text shows.
+const DynamicFlags = RunsDynamicCode | MayChangeSession | ChangesSettings | ChangesLiteralSettings | DependsOnSession
 
 // Effects is what running a text may do to its session.
 type Effects struct {
