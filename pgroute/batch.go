@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// requireUninstalled raises invalidText once the metadata schema $1 exists. Before that there is no function to call.
-	requireUninstalled = "SELECT ('the router will retry with schema ' || to_regnamespace($1))::int"
+	// requireUninstalled raises invalidText once the metadata schema $1 exists, or isGroupMember holds. Before
+	// that there is no function to call.
+	requireUninstalled = "SELECT ('the router will retry with schema ' || concat($1::text))::int WHERE to_regnamespace($1) IS NOT NULL OR " + isGroupMember
 	invalidText        = "22P02"
 
 	maxRedirectCount = 8
@@ -38,14 +39,14 @@ type batchSender interface {
 // statements run at most once. They must not begin or end a transaction. The callbacks can run after the commit, so
 // an error from one does not mean that the statements were rolled back.
 func (r *Router) RunBatch(ctx context.Context, shardKey any, queue func(batch *pgx.Batch, side Table)) error {
-	keyText, err := formatShardKey(shardKey)
+	keyText, err := r.keyTexts.format(shardKey)
 	if err != nil {
 		return err
 	}
 	if isFinal, err := r.sendToWriteSide(ctx, keyText, queue); isFinal {
 		return err
 	}
-	return r.runOnWriteSide(ctx, keyText, func(tx pgx.Tx, side Table) error {
+	return r.runOnWriteSide(ctx, shardKey, func(tx pgx.Tx, side Table) error {
 		batch := &pgx.Batch{}
 		queue(batch, side)
 		return tx.SendBatch(ctx, batch).Close()
@@ -76,7 +77,7 @@ func (r *Router) sendToWriteSide(
 		if isInstalled {
 			batch.Queue("SELECT "+target.metadata+".check_key($1)", keyText)
 		} else {
-			batch.Queue(requireUninstalled, target.metadata)
+			batch.Queue(requireUninstalled, target.metadata, r.sourceTable)
 		}
 		queue(batch, target.Table)
 		var hasPassedCheck bool

@@ -5,7 +5,6 @@ package pgroute
 import (
 	"cmp"
 	"context"
-	"database/sql/driver"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -44,6 +43,10 @@ const (
 	maxRetryDelay = 50 * time.Millisecond
 )
 
+// isGroupMember is the condition that the table $2 is published for a split whose metadata schema is not $1.
+const isGroupMember = `EXISTS (SELECT FROM pg_catalog.pg_publication p JOIN pg_catalog.pg_publication_rel r ON r.prpubid = p.oid
+	WHERE r.prrelid = $2::text::regclass AND p.pubname ^@ 'tablesplit_' AND NOT p.pubname ^@ $1)`
+
 // Table is the table on one side.
 type Table struct {
 	// Database is usually a *pgxpool.Pool. Its search_path should include Schema, so that the same SQL works on every side.
@@ -63,9 +66,11 @@ type side struct {
 
 // Router remembers the last known write side of each shard. It is safe for concurrent use.
 type Router struct {
-	source    side
-	shards    []side
-	isOnShard []atomic.Bool
+	source side
+	// sourceTable is the quoted name of the table on the source.
+	sourceTable string
+	shards      []side
+	isOnShard   []atomic.Bool
 	// checkedAt has the time since createdAt at which each shard last passed a side check, or 0.
 	checkedAt []atomic.Int64
 	createdAt time.Time
@@ -76,7 +81,7 @@ type Router struct {
 	keyTexts      keyTexts
 }
 
-// New returns a router for the table with the given name. shards is in shard order.
+// New returns a router for the table with the given name, which in a group is the main table. shards is in shard order.
 // After `tablesplit finish`, source may be the zero Table, and the router then uses only the shards.
 func New(name string, source Table, shards []Table) *Router {
 	endpoints := endpointSet{}
@@ -84,6 +89,7 @@ func New(name string, source Table, shards []Table) *Router {
 		return side{table, GetMetadataSchema(cmp.Or(table.Schema, "public"), name), endpoints.getEndpoint(table.Database)}
 	}
 	router := &Router{source: newSide(source), isOnShard: make([]atomic.Bool, len(shards))}
+	router.sourceTable = pgx.Identifier{cmp.Or(source.Schema, "public"), name}.Sanitize()
 	router.checkedAt, router.createdAt = make([]atomic.Int64, len(shards)), time.Now()
 	for _, shard := range shards {
 		router.shards = append(router.shards, newSide(shard))
@@ -105,15 +111,11 @@ func (r *Router) getSide(shard int, isOnShard bool) side {
 // No handoff of the shard overlaps the transaction, so its reads are current too. During a handoff RunTransaction waits
 // until it has ended or ctx is done. It calls body at most once, and needs only the write side to be up.
 func (r *Router) RunTransaction(ctx context.Context, shardKey any, body func(pgx.Tx) error) error {
-	keyText, err := formatShardKey(shardKey)
-	if err != nil {
-		return err
-	}
-	return r.runOnWriteSide(ctx, keyText, func(tx pgx.Tx, _ Table) error { return body(tx) })
+	return r.runOnWriteSide(ctx, shardKey, func(tx pgx.Tx, _ Table) error { return body(tx) })
 }
 
-func (r *Router) runOnWriteSide(ctx context.Context, keyText string, body func(pgx.Tx, Table) error) error {
-	tx, target, err := r.beginOnWriteSide(ctx, keyText)
+func (r *Router) runOnWriteSide(ctx context.Context, shardKey any, body func(pgx.Tx, Table) error) error {
+	tx, target, err := r.beginForKey(ctx, shardKey)
 	if err != nil {
 		return err
 	}
@@ -122,6 +124,23 @@ func (r *Router) runOnWriteSide(ctx context.Context, keyText string, body func(p
 		return err
 	}
 	return tx.Commit(ctx)
+}
+
+// beginForKey is beginOnWriteSide for a value, whose text can depend on the type that the first side check reads.
+func (r *Router) beginForKey(ctx context.Context, shardKey any) (pgx.Tx, Table, error) {
+	keyText, err := r.keyTexts.format(shardKey)
+	if err != nil {
+		return nil, Table{}, err
+	}
+	tx, target, err := r.beginOnWriteSide(ctx, keyText)
+	if err != nil {
+		return nil, Table{}, err
+	}
+	if current, err := r.keyTexts.format(shardKey); err != nil || current != keyText {
+		_ = tx.Rollback(ctx)
+		return r.beginForKey(ctx, shardKey)
+	}
+	return tx, target, nil
 }
 
 // beginOnWriteSide returns a transaction that has passed checkSide, and its side.
@@ -191,26 +210,17 @@ func (r *Router) beginOnSide(ctx context.Context, keyText string, isOnShard bool
 	return tx, normalized, nil
 }
 
-// formatShardKey returns the text of the value that shardKey has in SQL, which need not be what its String method returns.
-func formatShardKey(shardKey any) (string, error) {
-	value, err := driver.DefaultParameterConverter.ConvertValue(shardKey)
-	switch value := value.(type) {
-	case int64, string, bool:
-		return fmt.Sprint(value), nil
-	case time.Time:
-		return value.Truncate(time.Microsecond).Format(time.RFC3339Nano), nil
-	}
-	return "", errors.Join(fmt.Errorf("pgroute: shardKey has type %T, expected a non-NULL integer, string, bool or time", shardKey), err)
-}
-
 // checkSide routes the transaction to the key's shard, which holds off a handoff until the transaction ends.
 // The server computes the shard itself, so a wrong list of shards cannot send a read to a table that lacks the rows.
 // If the key's type has another text for the value, as for a UUID in upper case, checkSide only stores that in keyText.
 func (r *Router) checkSide(ctx context.Context, tx pgx.Tx, metadata string, keyText *string, isOnShard bool) error {
 	if !isOnShard && !r.isInstalled.Load() {
 		// Before start and after abort the source has no fence, and is the write side.
-		var isInstalled bool
-		if err := tx.QueryRow(ctx, "SELECT to_regnamespace($1) IS NOT NULL", metadata).Scan(&isInstalled); err != nil || !isInstalled {
+		var isInstalled, isMember bool
+		err := tx.QueryRow(ctx, "SELECT to_regnamespace($1) IS NOT NULL, "+isGroupMember, metadata, r.sourceTable).Scan(&isInstalled, &isMember)
+		if isMember {
+			return fmt.Errorf("pgroute: table %s belongs to another table's group, expected the group's main table", r.sourceTable)
+		} else if err != nil || !isInstalled {
 			return err
 		}
 		r.isInstalled.Store(true)

@@ -21,7 +21,7 @@ const (
 // The shard of a key depends on the column's type. So after a cutover the first call queries the write side, for at
 // most 10 s, as does one for a new key unless that is an integer, a UUID or a text as PostgreSQL prints it.
 func (r *Router) GetLastKnownSide(shardKey any) (Table, error) {
-	keyText, err := formatShardKey(shardKey)
+	keyText, err := r.keyTexts.format(shardKey)
 	if err != nil {
 		return Table{}, err
 	}
@@ -33,7 +33,7 @@ func (r *Router) GetLastKnownSide(shardKey any) (Table, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), sideLookupTimeout)
 	defer cancel()
-	tx, target, err := r.beginOnWriteSide(ctx, keyText)
+	tx, target, err := r.beginForKey(ctx, shardKey)
 	if err == nil {
 		_ = tx.Rollback(ctx)
 	}

@@ -19,6 +19,11 @@ const MAX_SIDE_ERROR_COUNT = 3;
 const MAX_RETRY_DELAY_MS = 50;
 /** After this time without a response from one side, the router tries the other too. */
 const PROBE_DELAY_MS = 500;
+/** Says whether the table's split exists, and whether the table is published for that of another table. */
+const INSTALLATION_QUERY = `SELECT to_regnamespace($1) IS NOT NULL AS is_installed, EXISTS (
+  SELECT FROM pg_catalog.pg_publication p JOIN pg_catalog.pg_publication_rel r ON r.prpubid = p.oid
+  WHERE r.prrelid = format('%I.%I', $2::text, $3::text)::regclass
+    AND p.pubname ^@ 'tablesplit_' AND NOT p.pubname ^@ $1) AS is_member`;
 
 /**
  * @typedef {import("pg").PoolClient} Client
@@ -164,7 +169,8 @@ export class Router {
     const metadata = getMetadataSchema(side.schema ?? "public", this.tableName);
     if (side === this.source && !this.isInstalled) {
       // Before start and after abort the source has no metadata, and is the write side.
-      const { rows } = await client.query("SELECT to_regnamespace($1) IS NOT NULL AS is_installed", [metadata]);
+      const { rows } = await client.query(INSTALLATION_QUERY, [metadata, side.schema ?? "public", this.tableName]);
+      if (rows[0].is_member) throw new Error(`table ${this.tableName} belongs to another table's group, expected the group's main table`);
       if (!rows[0].is_installed) return String(key);
       this.isInstalled = true;
     }

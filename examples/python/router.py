@@ -16,6 +16,7 @@ from contextlib import AbstractContextManager, ExitStack, suppress
 from dataclasses import dataclass
 from datetime import date, datetime
 from decimal import Decimal
+from enum import Enum
 from typing import Any, TypeVar
 from uuid import UUID
 from weakref import WeakKeyDictionary
@@ -36,11 +37,17 @@ MAX_SIDE_ERROR_COUNT = 3
 MAX_RETRY_DELAY_SECONDS = 0.05
 # After this time without a response from one side, the router tries the other too.
 PROBE_DELAY_SECONDS = 0.5
+# Says whether the table's split exists, and whether the table is published for that of another table.
+INSTALLATION_QUERY = """SELECT to_regnamespace(%(metadata)s) IS NOT NULL, EXISTS (
+    SELECT FROM pg_catalog.pg_publication p JOIN pg_catalog.pg_publication_rel r ON r.prpubid = p.oid
+    WHERE r.prrelid = (quote_ident(%(schema)s) || '.' || quote_ident(%(table)s))::regclass
+      AND p.pubname ^@ 'tablesplit_' AND NOT p.pubname ^@ %(metadata)s)"""
 
 Result = TypeVar("Result")
 Connection = psycopg.Connection[Any]
 # psycopg sends a datetime with a time zone as a timestamptz, whose value in another type depends on the session's zone.
-Key = str | datetime
+# It sends an Enum's name or value, depending on the connection's adapters. So the server gets both as they are.
+Key = str | datetime | Enum
 
 # An attempt holds its connection's lock until it has ended or the body gets it. Without a pool, two attempts can have
 # one connection, and the rollback of one would undo the other's work.
@@ -78,8 +85,8 @@ def _discard_attempt(attempt: Future[_Transaction]) -> None:
 
 
 def _format_shard_key(shard_key: int | str | UUID | Decimal | date) -> Key:
-    """Returns the text of the value that `shard_key` has in SQL. `str` would return the name of an enum member."""
-    if isinstance(shard_key, datetime) and shard_key.tzinfo is not None:
+    """Returns the text of the value that `shard_key` has in SQL, or `shard_key` if that depends on the connection."""
+    if isinstance(shard_key, Enum) or isinstance(shard_key, datetime) and shard_key.tzinfo is not None:
         return shard_key
     if isinstance(shard_key, str):
         return str.__str__(shard_key)
@@ -208,7 +215,10 @@ class Router:
         cursor = connection.cursor(row_factory=psycopg.rows.tuple_row)
         if side is self._source and not self._is_installed:
             # Before start and after abort the source has no metadata, and is the write side.
-            [(is_installed,)] = cursor.execute("SELECT to_regnamespace(%s) IS NOT NULL", [metadata], prepare=False)
+            names = {"metadata": metadata, "schema": side.schema, "table": self._table_name}
+            [(is_installed, is_member)] = cursor.execute(INSTALLATION_QUERY, names, prepare=False)
+            if is_member:
+                raise ValueError(f"table {self._table_name} belongs to another table's group, expected the group's main table")
             if not is_installed:
                 return str(key)
             self._is_installed = True

@@ -9,6 +9,9 @@
   a UUID or a text, and otherwise remembers 4,096 results of `normalize_key`. It reads the type from that function's body,
   which every release has installed, and an unknown body only costs round trips. Python and Node.js send a time as the driver
   sends it in the application's statements. A read that misses refuses a valid shard key in another spelling, and with it `Locate`.
+- **Found next,** by a model that tested the clients: pgx sends a Go enum by its `String` method to a text or an enum, and psycopg
+  an `Enum` by its name, whereas the routers hashed the value. `pgroute` now lets pgx encode such a key once it knows the type, and
+  Python sends the member itself. Test: `TestRouterHashesTheTextThatTheDriverSendsForAStringer`.
 - **Cost:** One query per router. A new time or `numeric` key takes up to two checked transactions in `GetLastKnownSide` and
   `RunBatch`. A row API read that misses takes a further round trip for a `numeric`, `cidr` or `macaddr` shard key.
 - **Not done:** A shard cannot refuse an unchecked statement that matches no row, because no trigger sees its condition.

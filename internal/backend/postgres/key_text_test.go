@@ -90,3 +90,34 @@ func TestReadRefusesAnotherSpellingOfTheShardKey(t *testing.T) {
 	requireNoError(t, readKey("42.00"))
 	s.assertErrorContains(readKey("42"), `must be given as "42.00"`)
 }
+
+// region is sent as its label to an enum or a text, and as its number to an integer.
+type region int
+
+func (r region) String() string { return fmt.Sprint("region-", int(r)) }
+
+func TestRouterHashesTheTextThatTheDriverSendsForAStringer(t *testing.T) {
+	s := newSplit(t, "tenants", "id", `CREATE TABLE tenants (id text PRIMARY KEY);
+		INSERT INTO tenants SELECT 'region-' || generate_series(0, 11)`).start()
+	s.handOff(true)
+	for key := range region(12) {
+		router := pgroute.New("tenants", pgroute.Table{Database: s.source}, []pgroute.Table{{Database: s.shards[0]}, {Database: s.shards[1]}})
+		requireNoError(t, router.RunTransaction(s.ctx, key, func(tx pgx.Tx) error {
+			return tx.QueryRow(s.ctx, "SELECT 1 FROM tenants WHERE id = $1", key).Scan(nil)
+		}))
+	}
+}
+
+// Such a router finds no metadata, and would read the source for good.
+func TestRouterRefusesAMemberOfAGroup(t *testing.T) {
+	s := newOrderSplit(t, ticketsSetup, "tickets:account_id venues")
+	router := pgroute.New("tickets", pgroute.Table{Database: s.source}, []pgroute.Table{{Database: s.shards[0]}, {Database: s.shards[1]}})
+	runBatch := func() error {
+		return router.RunBatch(s.ctx, 1, func(batch *pgx.Batch, _ pgroute.Table) { batch.Queue("SELECT FROM tickets") })
+	}
+	for range 2 {
+		requireNoError(t, runBatch())
+	}
+	s.run()
+	s.assertErrorContains(runBatch(), "expected the group's main table")
+}
