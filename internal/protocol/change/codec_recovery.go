@@ -39,6 +39,9 @@ func (r *Recovery) Encode(out *wire.Writer) {
 	if out.Extension("complete_through", !r.CompleteThrough.IsZero()) {
 		r.CompleteThrough.Encode(out)
 	}
+	if out.Extension("abort_epoch", r.AbortEpoch != 0) {
+		out.Uvarint(uint64(r.AbortEpoch))
+	}
 }
 
 // Decode implements wire.Message.
@@ -65,6 +68,10 @@ func (r *Recovery) Decode(in *wire.Reader) {
 	r.CompleteThrough = Version{}
 	if in.Extension("complete_through") {
 		r.CompleteThrough.Decode(in)
+	}
+	r.AbortEpoch = 0
+	if in.Extension("abort_epoch") {
+		r.AbortEpoch = uint32(in.Bounded(math.MaxUint32))
 	}
 }
 

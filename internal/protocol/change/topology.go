@@ -3,6 +3,8 @@ package change
 import (
 	"slices"
 	"strconv"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 )
 
 // Target is a sink with its role in the topology.
@@ -37,6 +39,8 @@ type Topology struct {
 	ReferenceKey []byte
 	// SaveWrites, unless nil, stores writes durably for the operator, and describes where.
 	SaveWrites func(writes *SavedWrites) (location string, err error)
+	// Version says which methods the stores' nodes serve.
+	Version *clusterversion.Gate
 }
 
 // WithGeneration returns the same stores, for work that belongs to the split that started in generation.

@@ -13,8 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/split/rangejob"
+	"github.com/tablesplit/tablesplit/internal/split/recovery"
 	"github.com/tablesplit/tablesplit/internal/split/stream"
 	"github.com/tablesplit/tablesplit/internal/split/verify"
 	"github.com/tablesplit/tablesplit/internal/system/fsutil"
@@ -30,12 +32,42 @@ const (
 // saveLostWrites durably writes lost to a file in LostWriteDirectory, unless there is no such write.
 func (s *Service) saveLostWrites(ctx context.Context, lost *stream.LostWrites) error {
 	name := fmt.Sprintf("%s_%s_%d", lost.Target.Name, lost.Cursor.Log, lost.Cursor.Position)
-	return s.createLostWriteFile(name, func(file io.Writer) error {
+	writeFiles := func(certainFile, uncertainFile io.Writer) error {
 		return lost.Target.Sink.(change.LostWriteSink).ScanLostWrites(ctx, lost.Scan, func(rows []change.Row) error {
-			_, err := file.Write(s.formatLostWrites(&change.SavedWrites{Target: &lost.Target, Rows: rows}))
-			return err
+			certain, uncertain := change.SavedWrites{Target: &lost.Target}, change.SavedWrites{Target: &lost.Target, IsUncertain: true}
+			for _, row := range rows {
+				if recovery.IsCertainlyLost(lost.Scan, row.Shard, row.Version) {
+					certain.Rows = append(certain.Rows, row)
+				} else {
+					uncertain.Rows = append(uncertain.Rows, row)
+				}
+			}
+			_, certainErr := certainFile.Write(s.formatLostWrites(&certain))
+			_, uncertainErr := uncertainFile.Write(s.formatLostWrites(&uncertain))
+			return errors.Join(certainErr, uncertainErr)
+		})
+	}
+	return s.createLostWriteFile(name, func(certainFile io.Writer) error {
+		return s.createLostWriteFile(uncertainPrefix+name, func(uncertainFile io.Writer) error {
+			return writeFiles(certainFile, uncertainFile)
 		})
 	})
+}
+
+// saveBeforeReset implements lifecycle.Driver.SaveLostWrites. A sink that cannot be read has nothing to save.
+func (s *Service) saveBeforeReset(ctx context.Context, target change.Target) error {
+	_, isScannable := target.Sink.(change.LostWriteSink)
+	if _, isRecoverable := s.Topology.Total.(change.Recoverable); !isScannable || !isRecoverable {
+		return nil
+	}
+	scans, err := recovery.PlanDiscardScans(ctx, s.Topology, &target)
+	for cursor, scan := range scans {
+		err = errors.Join(err, s.saveLostWrites(ctx, &stream.LostWrites{Target: target, Cursor: cursor, Scan: scan}))
+	}
+	if failure.Is(err, failure.Halted) || failure.Is(err, failure.Corrupt) {
+		return nil
+	}
+	return err
 }
 
 // saveDiscardedWrites implements change.Topology.SaveWrites. The name derives from the contents, so a repeated repair,

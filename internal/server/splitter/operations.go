@@ -9,9 +9,10 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
+	"github.com/tablesplit/tablesplit/internal/split/recovery"
 )
 
 const (
@@ -28,10 +29,23 @@ func hasLostLaterCommand(state *controller.State, generation, seenGeneration uin
 	return generation < state.RevisionJump.To && seenGeneration > state.LastGeneration
 }
 
+// cleanUpStore implements lifecycle.Driver.CleanUp.
+func (s *Service) cleanUpStore(ctx context.Context, target change.Target) error {
+	if s.Hooks.CleanUp != nil {
+		if err := s.Hooks.CleanUp(ctx, target); err != nil {
+			return err
+		}
+	}
+	if !s.Controller.Version().IsActive(clusterversion.V5) {
+		return nil
+	}
+	return recovery.RecordAbortEpoch(ctx, &target)
+}
+
 // newOperationJob returns the coordinator's job for the current step of operation.
 func (s *Service) newOperationJob(topology *change.Topology, operation lifecycle.Operation) job {
 	driver := &lifecycle.Driver{
-		Topology: topology, Prepare: s.Hooks.Prepare, CleanUp: s.Hooks.CleanUp,
+		Topology: topology, Prepare: s.Hooks.Prepare, CleanUp: s.cleanUpStore, SaveLostWrites: s.saveBeforeReset,
 		AlterTables: s.alterTables, CompleteTables: s.completeTables,
 	}
 	driver.Submit = func(ctx context.Context, report lifecycle.Report) error {

@@ -86,7 +86,7 @@ type Service struct {
 func New(options Options, server *rpc.Server) *Service {
 	s := &Service{Options: options, readers: map[change.LogID]*stream.Reader{}}
 	s.tasks, s.verification = newTaskDispatcher(s, server), &verificationRunner{service: s}
-	s.Topology.SaveWrites = s.saveDiscardedWrites
+	s.Topology.SaveWrites, s.Topology.Version = s.saveDiscardedWrites, s.Controller.Version()
 	s.supervisor = s.newSupervisor()
 	server.Handle(methodReport, rpc.RightNode, rpc.ServeJSON(s.serveReport))
 	server.Handle(controller.MethodReaderLoads, rpc.RightNode, rpc.ServeJSON(s.serveReaderLoads))

@@ -70,9 +70,8 @@ func (r *verificationRunner) recordResult(
 	s.supervisor.Settle(ctx)
 	summary := s.summarizeReport(verify.Report{Findings: checkpoint.Findings, Duration: time.Since(checkpoint.StartTime)})
 	record := &controller.VerificationRecord{Run: run, Checkpoint: checkpoint, Summary: &summary}
-	command := controller.Command{
-		RecordVerification: record, SetTotalDifference: new(checkpoint.Findings.MayHaveTotalDifference()),
-	}
+	blocksRollback := checkpoint.Findings.MayHaveTotalDifference() && !showsLostCopiedRows(s.getState(), &checkpoint.Findings)
+	command := controller.Command{RecordVerification: record, SetTotalDifference: &blocksRollback}
 	for {
 		err := s.submit(ctx, command, s.NodeName, "verify", describeSummary(summary))
 		if err == nil || !wait.Sleep(ctx, 10*pollInterval) {

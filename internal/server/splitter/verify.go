@@ -60,8 +60,17 @@ func (s *Service) runVerify(ctx context.Context, principal string, request admin
 	}
 	record := &controller.VerifyRecord{Generation: state.Generation, Summary: result.VerifySummary}
 	detail := describeSummary(result.VerifySummary)
-	command := controller.Command{RecordVerify: record, SetTotalDifference: new(report.HasTotalDifference)}
+	blocksRollback := report.HasTotalDifference && !showsLostCopiedRows(state, &report.Findings)
+	command := controller.Command{RecordVerify: record, SetTotalDifference: &blocksRollback}
 	return result, s.submit(ctx, command, principal, "verify", detail)
+}
+
+// showsLostCopiedRows reports whether the split ran on a release that could lose a shard's rows, and every listed
+// difference is a row that a write side lacks. A rollback is then how the shards get those rows back.
+func showsLostCopiedRows(state *controller.State, findings *verify.Findings) bool {
+	return state.MayLackCopiedRows && !slices.ContainsFunc(findings.Differences, func(difference verify.Difference) bool {
+		return !difference.IsRepaired && !difference.IsWriteSide && difference.Kind != verify.KindExtra
+	})
 }
 
 func (s *Service) summarizeReport(report verify.Report) admin.VerifySummary {

@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ type Driver struct {
 	Prepare func(ctx context.Context) error
 	// CleanUp removes that from one store, unless the store's mode is not change.ModeStopped. It may be nil.
 	CleanUp func(ctx context.Context, target change.Target) error
+	// SaveLostWrites precedes each Reset that empties a sink. It may be nil.
+	SaveLostWrites func(ctx context.Context, target change.Target) error
 	// AlterTables runs the Script of a migration once, gives every table its columns, and returns Report.Migrations.
 	// It returns Refused only if no table has changed.
 	AlterTables func(ctx context.Context, operation *Operation) (migrations []byte, err error)
@@ -155,6 +158,11 @@ func (s *step) applyDecision(ctx context.Context, target change.Target, reset ch
 // resetStore commits reset once, however often it is called.
 func (s *step) resetStore(ctx context.Context, target change.Target, reset change.Reset) (Report, error) {
 	reset.Generation = s.operation.Generation
+	if reset.Discard && s.SaveLostWrites != nil {
+		if err := s.SaveLostWrites(ctx, target); err != nil {
+			return Report{}, fmt.Errorf("save the writes that the write side has lost: %w", err)
+		}
+	}
 	if err := target.Sink.Reset(ctx, &reset); !failure.Is(err, failure.Superseded) {
 		return Report{Outcome: OutcomeCompleted}, err
 	}

@@ -20,8 +20,11 @@ func (s *Split) FindLostCommand(states []*change.State, shardCount int) Kind {
 	}
 	isInLaterSplit := func(store change.Lifecycle) bool { return isAhead(store) && isInSplit(store) }
 	switch isTotalAhead := total.SplitGeneration > s.SplitGeneration; {
-	case isTotalAhead && isInSplit(total):
+	case isTotalAhead && isInSplit(total), isTotalAhead && s.IsStarted && hasLifecycle(states, isInLaterSplit):
 		return KindStart
+	case isTotalAhead && s.IsStarted && slices.Contains(tables, nil):
+		// That shard may be the write side of a later split.
+		return ""
 	case isTotalAhead && s.IsStarted:
 		return KindAbort
 	case s.IsStarted && hasLifecycle(states, isAhead) && !slices.Contains(states, nil) && !slices.ContainsFunc(tables, hasMovedShard) &&

@@ -65,14 +65,33 @@ func (t *table) hasLostWritesOf(sink *table) bool {
 	if t.isConfirmed() || !t.state.Owns(t.shard) || sink.shard.Epoch != t.shard.Epoch || !sink.shard.HasRows {
 		return false
 	}
-	if t.shard.Epoch == change.InitialEpoch {
-		return false // Until its first handoff the source is the table of record, and its restore reverts the copies.
+	if t.shard.Epoch == max(change.InitialEpoch, sink.shard.Recovery.AbortEpoch) {
+		return false // Until a split's first handoff the source is the table of record, and its restore reverts the copies.
 	}
 	last := sink.shard.Recovery.LastChange
 	if last.IsZero() {
 		last = sink.state.GetCheckpoint(sink.shard)
 	}
 	return t.hasLostChange(last)
+}
+
+// RecordAbortEpoch sets change.Recovery.AbortEpoch if target is a shard's own store that an abort has stopped.
+func RecordAbortEpoch(ctx context.Context, target *change.Target) error {
+	store, isRecoverable := target.Sink.(change.Recoverable)
+	if !isRecoverable || target.Log < 0 {
+		return nil
+	}
+	state, err := store.GetState(ctx)
+	if err != nil {
+		return err
+	}
+	shard := &state.Shards[0]
+	if shard.Lifecycle.Mode != change.ModeStopped || shard.Epoch == max(change.InitialEpoch, shard.Recovery.AbortEpoch) {
+		return nil
+	}
+	amendment := change.NewAmendment(shard)
+	amendment.Recovery.AbortEpoch = shard.Epoch
+	return store.Amend(ctx, amendment)
 }
 
 // hasLostChange reports whether the restarted table t lacks the change of its epoch with version last.

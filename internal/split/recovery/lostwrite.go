@@ -3,6 +3,8 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
@@ -36,6 +38,51 @@ func PlanLostWriteScan(
 		return nil, nil
 	}
 	return scan, nil
+}
+
+// PlanDiscardScans is PlanLostWriteScan for a sink that is about to be emptied, whose streams may be paused or stopped.
+// It returns a scan for each of the sink's lost cursors.
+func PlanDiscardScans(ctx context.Context, topology *change.Topology, target *change.Target) (map[change.Cursor]*change.LostWriteScan, error) {
+	sinkState, err := target.Sink.GetState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	scans := map[change.Cursor]*change.LostWriteScan{}
+	for _, cursor := range sinkState.Cursors {
+		followed := *target
+		followed.Shards = slices.DeleteFunc(slices.Clone(target.Shards), func(number int) bool {
+			held := sinkState.FindShard(number)
+			return !held.HasRows || change.OwnerLog(number, held.Epoch) != cursor.Log
+		})
+		if len(followed.Shards) == 0 {
+			continue
+		}
+		logState, err := readState(ctx, topology.GetStore(cursor.Log))
+		if err != nil {
+			return nil, fmt.Errorf("read the state of %s: %w", cursor.Log, err)
+		}
+		if !logState.HasLost(cursor.Position) {
+			continue
+		}
+		scan, err := PlanLostWriteScan(ctx, topology, &followed, sinkState, logState)
+		if err != nil {
+			return nil, err
+		} else if scan != nil {
+			scans[cursor] = scan
+		}
+	}
+	return scans, nil
+}
+
+// IsCertainlyLost reports whether the write side lacks a write that scan matches. It is false if that table has since
+// been repaired from the other one, which may have kept the write when it took the shard.
+func IsCertainlyLost(scan *change.LostWriteScan, shard int, version change.Version) bool {
+	table := &scan.Tables[0]
+	if table.Self != change.OwnerLog(shard, version.Epoch) {
+		return true
+	}
+	held := table.FindShard(shard)
+	return held == nil || held.Recovery.LastChange.Epoch <= version.Epoch
 }
 
 // PlanTakeoverScan is PlanLostWriteScan for a sink without a log that is about to apply skip, a change.RecordSkip.

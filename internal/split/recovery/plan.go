@@ -64,11 +64,12 @@ func planConfirmation(a, b *table) error {
 	}
 	shown := owner.state.GetCheckpoint(owner.shard)
 	isAgreed := owner.state.Owns(owner.shard) && owner.shard.Ownership == sink.shard.Ownership && owner.shard.Fence == 0
-	// No stream feeds a sink that has lost an abort, so it must not show its rows again.
-	hasLostAbort := owner.shard.Lifecycle.Mode == change.ModeStopped && sink.shard.HasRows && !sink.shard.Stale
-	if !isAgreed || hasLostAbort {
+	if !isAgreed {
 		shown = change.Version{Epoch: findEpochAbove(max(a.shard.Epoch, b.shard.Epoch), a.shard.Shard, owner.state.Self)}
 		a.amendment.NewEpoch, b.amendment.NewEpoch = shown.Epoch, shown.Epoch
+	} else if sink.hasLostAbortOf(owner) {
+		// No stream feeds that sink, so it must not show its rows again. A skip to its own epoch only makes it stale.
+		sink.amendment.NewEpoch = sink.shard.Epoch
 	}
 	owner.amendment.Recovery.Shown = change.Version{}
 	if !sink.isConfirmed() {
@@ -80,6 +81,13 @@ func planConfirmation(a, b *table) error {
 		sink.recordDiscardedWrites(owner)
 	}
 	return nil
+}
+
+// hasLostAbortOf reports whether t has rows of a split that owner has ended. If t is in a later split, it is owner that has
+// lost a start.
+func (t *table) hasLostAbortOf(owner *table) bool {
+	return owner.shard.Lifecycle.Mode == change.ModeStopped && t.shard.HasRows && !t.shard.Stale &&
+		t.shard.Lifecycle.SplitGeneration < owner.shard.Lifecycle.SplitGeneration
 }
 
 func (t *table) confirmWith(other *table) {

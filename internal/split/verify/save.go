@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/rangejob"
 )
@@ -18,7 +19,8 @@ import (
 // saveDiscardedWrites saves what patch would discard on the targets of suspectsByKey. A target for which that fails is
 // recorded as failed, and so gets no patch.
 func (p *patcher) saveDiscardedWrites(ctx context.Context, patch *change.Patch, suspectsByKey map[string][]suspect) {
-	if p.topology.SaveWrites == nil {
+	// Before version 4 a node may lack change.RowReplica.ReadStoredRows, and the repair would never end.
+	if p.topology.SaveWrites == nil || !p.topology.Version.IsActive(clusterversion.V4) {
 		return
 	}
 	// atRisk has the rows of patch that may replace a write of the view's replica, and missing those that it lacks.
