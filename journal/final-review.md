@@ -32,7 +32,7 @@ cases were not run without their fixes.
 | An explicit id stops waiting for its generator at `PREPARE TRANSACTION`, which clears `pg_locks.pid`. Two sides then store the id | Reproduced, with a control | The wait compares `virtualtransaction` alone |
 | That fix left a race: `PREPARE TRANSACTION` moves the locks one by one, so grouping by `pid` separates the table's from the sequence's | 6 of 23,518 reads on a plain server | Grouped by `virtualtransaction`. No test |
 | A text with `LOCK` or `DECLARE`, and a reference write or an opaque function, fails with 25P01, because a split text is no transaction block | The comparison | Such a text stays whole, and its commit is not announced |
-| A split text commits the part before a syntax error | The comparison | Open, in the README |
+| A split text commits the part before a syntax error | The comparison | Left open, and [fixed later](bugs/text-of-several-statements-skips-routing.md) |
 | The reply to `COMMIT` precedes the end of the transaction's advisory locks, and a test assumed the opposite | Another proxy saw the lock in 24 of 300 rounds | The test waits. The order remains |
 | One failed connection fails a commit of a reference table | Reading | The announcement is retried |
 | A late catch-up replaces a confirmed reference version, and a test's join then waits for a paused stream | Reading | The version stays |

@@ -12,14 +12,19 @@
 - **Test:** `go test ./test/proxy -run DifferentSides/advisory`.
 - **Cost:** One round trip to the source per commit under a lock, and one more to the shard without `BEGIN`.
 
-## Not fixed
+## The time of the `COMMIT` itself
 
-The lock can still end between that round trip and the shard's commit record. That is the duration of a `COMMIT`, or of a
-pause of the proxy. A proxy that is killed during a `COMMIT` releases the lock in the same way.
+The lock could still end between that round trip and the shard's commit record, as when the proxy is killed or paused.
 
 | Attempt or option | Result |
 |---|---|
 | Confirm the lock before the `COMMIT` | Kept. The `COMMIT` can then wait in a deferred check for any time |
-| Cancel the `COMMIT` when the lock ends | Kept. It needs a running proxy, and the test "known bug: a paused proxy's commit outlasts its advisory lock" still commits |
-| Repeat the lock on the shard | Not built. The next holder would wait only on that shard, and not in a read across shards |
-| Each new holder waits for the commits in progress on all shards | Not built. Every advisory lock would cost a query per database, and fail while one is down |
+| Cancel the `COMMIT` when the lock ends | Kept. It needs a running proxy |
+| Repeat the lock on the shard for the whole transaction | Not built. After a `pg_advisory_unlock` inside the transaction, the next holder would wait for its end |
+| The `COMMIT` holds a lock with a hash of each key on its shard, and a new holder waits for that lock in each database that it reads | The fix. A keyed read asks only its own database. A read across shards asks all, on which it depends anyway |
+
+- **Cost:** A shared read of `pg_locks` on the source after each change of a session's locks, and a round trip to each database
+  that it then uses. One more round trip to the shard per commit.
+- **Test:** `go test ./test/proxy -run DifferentSides/next_holder`.
+- **Not fixed:** A writer of over 500 explicit unique values locks their table instead. It and a writer of few values hold
+  different keys, so neither waits for the other's commit after that one's proxy was killed.

@@ -64,6 +64,10 @@ func (s *session) requireOneWriteSide() error {
 			return err
 		}
 	}
+	if transaction.bound == nil && s.findLockConnection() != nil && s.hasOtherParts() {
+		// The client gets the error of this part's commit, which fills the cursors WITH HOLD.
+		transaction.undetermined = s.proxy.sourceSide
+	}
 	return transaction.lostWrite
 }
 
@@ -90,4 +94,16 @@ func (s *session) recordWriteCheck() {
 	default:
 		s.routing.transaction.lostWrite = statementError{failure}
 	}
+}
+
+// forgetUndoneWrites precedes a write that may match no row. Its table lock, beside the transaction id of a write that
+// was rolled back, would look like a write.
+func (s *session) forgetUndoneWrites(plan *route.Plan, chosen destination) error {
+	transaction := &s.routing.transaction
+	if !transaction.hasUndoneWrites || transaction.bound != nil || !plan.Has(changesShard) || chosen.binds && !chosen.needsRow ||
+		chosen.awaitsTotal || !s.routing.ownership.IsDivided {
+		return nil
+	}
+	transaction.hasUndoneWrites = false
+	return s.releaseStatelessParts()
 }

@@ -227,6 +227,29 @@ func (s *session) leaveServer() error {
 	return nil
 }
 
+// releaseStatelessParts ends each part that the transaction does not need.
+func (s *session) releaseStatelessParts() error {
+	if err := s.leaveUnneededServer(); err != nil {
+		return err
+	}
+	for {
+		index := slices.IndexFunc(s.routing.parked, func(server *serverConnection) bool {
+			return s.isPart(server) && !s.hasState(server)
+		})
+		if index < 0 {
+			return nil
+		}
+		unused := s.routing.parked[index]
+		if err := s.leaveServer(); err != nil {
+			return err
+		}
+		s.activate(unused)
+		if err := s.leaveServer(); err != nil {
+			return err
+		}
+	}
+}
+
 // switchServer makes target, which the session holds, its server connection. It parks the present one as it is.
 func (s *session) switchServer(target *serverConnection) error {
 	if err := s.awaitUnusedServer(); err != nil || s.server == target {

@@ -50,6 +50,9 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 	if !s.routing.ownership.IsConfirmed && chosen.side.isSource() && len(chosen.shards) > 0 {
 		return errRetry
 	}
+	if err := s.forgetUndoneWrites(found.plan, chosen); err != nil {
+		return err
+	}
 	chosen.isCheckedByTrigger = s.isCheckedByTrigger(found, chosen)
 	chosen.referenceUse = s.findReferenceUse(found.plan)
 	isAttempt, err := s.beginAttempt(chosen)

@@ -60,22 +60,7 @@ func (s *session) releaseUnusedSnapshots() error {
 		return nil
 	}
 	transaction.hasEverySnapshot = false
-	for {
-		index := slices.IndexFunc(s.routing.parked, func(server *serverConnection) bool {
-			return s.isPart(server) && !s.hasState(server)
-		})
-		if index < 0 {
-			return nil
-		}
-		unused := s.routing.parked[index]
-		if err := s.leaveServer(); err != nil {
-			return err
-		}
-		s.activate(unused)
-		if err := s.leaveServer(); err != nil {
-			return err
-		}
-	}
+	return s.releaseStatelessParts()
 }
 
 // awaitTotalForKeptPart precedes a request to target, which may take the snapshot of a part that cannot be rolled back.

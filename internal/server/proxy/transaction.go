@@ -54,6 +54,8 @@ type transaction struct {
 	// undetermined has run a statement that may have written. Only its server can tell.
 	undetermined        *side
 	hasWrittenReference bool
+	// hasUndoneWrites means that a part may have a transaction id from before a ROLLBACK TO.
+	hasUndoneWrites bool
 	// lostWrite is the error of each further statement and of the commit, once a part with a write has been rolled back.
 	lostWrite error
 	// hasEverySnapshot follows takeEverySnapshot. mayHoldAdvisoryLock applies to the client's locks.
@@ -102,6 +104,8 @@ func (t *transaction) chain() {
 	if t.isFailed && len(t.savepoints) == 0 {
 		// The server has reset them at the error.
 		t.log, t.isolation = []logEntry{plainBegin}, route.UnspecifiedIsolation
+	} else if t.isFailed {
+		t.log = t.log[:min(t.savepoints[len(t.savepoints)-1].logIndex, len(t.log))]
 	}
 	log := slices.DeleteFunc(slices.Clone(t.log), func(entry logEntry) bool {
 		return entry.plan.Control != route.Begin && !slices.Contains(transactionSettings, entry.plan.Name)
@@ -164,7 +168,7 @@ func (t *transaction) unbindAt(name string) {
 	if t.savepoints[index].mayFollowWrite && t.bound != nil {
 		t.undetermined = t.bound
 	}
-	t.bound, t.hasWrittenReference = nil, false
+	t.bound, t.hasWrittenReference, t.hasUndoneWrites = nil, false, t.hasUndoneWrites || t.bound != nil
 }
 
 // bindAfterWrite records that the server of written may have an earlier write. Any savepoint may be younger than that.
