@@ -242,7 +242,7 @@ func (s *session) runDDL(found *subject) error {
 	if err != nil || !effect.ChangesTables && !effect.ChangesObjects {
 		return err
 	}
-	return s.checkMigration(true)
+	return s.checkMigration(effect, true)
 }
 
 // prepareWriteSides does on the write sides what a statement's table lock does on one server.

@@ -36,12 +36,12 @@ func (s *session) readEffect() (migrate.Effect, error) {
 }
 
 // checkMigration follows readEffect, in a transaction block.
-func (s *session) checkMigration(mayContinue bool) error {
+func (s *session) checkMigration(effect migrate.Effect, mayContinue bool) error {
 	m := s.routing.transaction.migration
 	return s.convertMigrationError(s.runInTunnel(func(connection *pgx.Conn) error {
 		ctx, cancel := context.WithTimeout(s.proxy.lifetime, s.proxy.options.Limits.WaitTimeout)
 		defer cancel()
-		return m.Check(ctx, connection, mayContinue)
+		return m.Check(ctx, connection, effect, mayContinue)
 	}))
 }
 
@@ -69,7 +69,7 @@ func (s *session) commitMigration(canCommit bool) error {
 	if err := s.leaveShards(); err != nil {
 		return err
 	}
-	if err := s.checkAndCommit(); err != nil {
+	if err := s.checkAndCommit(effect); err != nil {
 		return err
 	}
 	err = s.runInterruptiblyUntil(s.proxy.lifetime, func(ctx context.Context) error {
@@ -86,7 +86,7 @@ func (s *session) commitMigration(canCommit bool) error {
 }
 
 // checkAndCommit leaves the source's connection in a new transaction block if the client has begun one, and otherwise idle.
-func (s *session) checkAndCommit() error {
+func (s *session) checkAndCommit(effect migrate.Effect) error {
 	transaction, source := &s.routing.transaction, destination{side: s.proxy.sourceSide}
 	m, commands := transaction.migration, []string{"COMMIT AND CHAIN", "SET LOCAL idle_in_transaction_session_timeout = 0"}
 	if !transaction.isExplicit {
@@ -96,7 +96,7 @@ func (s *session) checkAndCommit() error {
 		}
 		commands = []string{"COMMIT"}
 	}
-	err := s.checkMigration(false)
+	err := s.checkMigration(effect, false)
 	if err == nil {
 		err = s.convertMigrationError(s.runInterruptibly(m.PrepareCommit))
 	}

@@ -28,8 +28,8 @@ type alteration struct {
 	isClients, mayContinue bool
 	// ownRole is tablesplit's role, if the connection has a client's.
 	ownRole string
-	// hasReadRows means that the user's statements have read a co-located table.
-	hasReadRows bool
+	// hasReadRows means that the user's statements have read a co-located table. hasChangedObjects is a client's Effect.
+	hasReadRows, hasChangedObjects bool
 }
 
 func (a *alteration) begin(ctx context.Context, checkCurrent checkFunc) error {

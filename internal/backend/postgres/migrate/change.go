@@ -27,8 +27,14 @@ type changePlan struct {
 	migration schema.Migration
 	members   memberChanges
 	summary   tableSummary
-	// dependsOnRows means that the change is right only if the write sides are paused until they have it.
-	dependsOnRows bool
+	// changesObjects means that a routine or another object that the shards of a database share may have changed.
+	changesObjects bool
+	// needsPause means that the change is right only if the write sides are paused until they have it.
+	needsPause bool
+}
+
+func (p changePlan) changesColumns() bool {
+	return !p.migration.IsEmpty() || p.members.hasAddedColumn || len(p.members.droppedNames) > 0
 }
 
 // readBaseline returns the zero value for a store that is not installed.
@@ -60,7 +66,8 @@ func (a *alteration) checkChange(ctx context.Context, before baseline, current *
 		if err := a.checkStatements(ctx, before, plan.summary, script); err != nil {
 			return plan, err
 		}
-		plan.dependsOnRows = a.hasReadRows || addsRowRule(before.summary, plan.summary)
+		plan.needsPause = a.hasReadRows || addsRowRule(before.summary, plan.summary)
+		plan.changesObjects = a.hasChangedObjects || a.hasRunScript && plan.summary.RoutineDigest != before.summary.RoutineDigest
 	}
 	if plan.migration, err = a.planMigration(ctx, current); err != nil {
 		return plan, err
@@ -68,6 +75,8 @@ func (a *alteration) checkChange(ctx context.Context, before baseline, current *
 	if plan.members, err = a.planMembers(ctx, before.foreignKeys); err != nil || !a.isCutOver {
 		return plan, err
 	}
+	// The first shard of a database replaces a routine for all, and the others would call it with their old columns.
+	plan.needsPause = plan.needsPause || plan.changesObjects && plan.changesColumns()
 	keys, err := a.listForeignKeys(ctx)
 	if err != nil {
 		return plan, err
@@ -159,7 +168,7 @@ func (m Migrator) listAwaitedStores(plan changePlan, sides []writeSide) []*meta.
 	switch {
 	case len(plan.summary.RetypedColumns) > 0:
 		return m.listFollowers()
-	case !plan.migration.IsEmpty(), plan.members.hasAddedColumn, len(plan.members.droppedNames) > 0, plan.dependsOnRows:
+	case plan.changesColumns(), plan.needsPause:
 		return listStores(sides)
 	}
 	return nil

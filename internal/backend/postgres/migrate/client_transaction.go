@@ -144,7 +144,7 @@ func (t *ClientTransaction) ResumeWrites() {
 
 // Check returns Refused if the other tables cannot follow the transaction. connection is the client's own, in a
 // savepoint that the caller rolls back. mayContinue leaves out the rules that a later statement could still satisfy.
-func (t *ClientTransaction) Check(ctx context.Context, connection *pgx.Conn, mayContinue bool) (err error) {
+func (t *ClientTransaction) Check(ctx context.Context, connection *pgx.Conn, effect Effect, mayContinue bool) (err error) {
 	if t.writeSides, err = t.listWriteSides(ctx); err != nil {
 		return err
 	}
@@ -152,7 +152,7 @@ func (t *ClientTransaction) Check(ctx context.Context, connection *pgx.Conn, may
 	ctx = context.WithoutCancel(ctx)
 	a := &alteration{
 		store: t.cluster.Total, connection: connection, isInstalled: true, isCutOver: len(t.writeSides) > 0,
-		isClients: true, mayContinue: mayContinue, ownRole: t.before.ownRole,
+		isClients: true, mayContinue: mayContinue, ownRole: t.before.ownRole, hasChangedObjects: effect.ChangesObjects,
 	}
 	if err = a.detectRowReads(ctx); err == nil {
 		t.plan, err = a.checkChange(ctx, t.before.baseline, a.store.Options.Schema.GetLatest(), pgddl.Script{})
@@ -189,7 +189,7 @@ func (t *ClientTransaction) PrepareCommit(ctx context.Context) error {
 	if err := t.checkFollowers(ctx); err != nil {
 		return err
 	}
-	if t.plan.dependsOnRows {
+	if t.plan.needsPause {
 		if err := t.PauseWrites(ctx, true); err != nil {
 			return err
 		}
@@ -223,7 +223,7 @@ func (t *ClientTransaction) checkFollowers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return checkBlueprintOnSides(ctx, t.writeSides, t.blueprint, t.plan.summary.PolicyRoles, count)
+	return checkBlueprintOnSides(ctx, t.writeSides, t.blueprint, t.plan, count)
 }
 
 // CancelCommit follows a commit that the server has refused.

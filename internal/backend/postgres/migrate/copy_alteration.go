@@ -107,7 +107,7 @@ func (a *copyAlteration) alterTables(ctx context.Context, before *pgtable.Table,
 	isLoaded, isOwner, err := tabledef.TableDefinition{Store: a.store}.ReadProgress(ctx, a.connection)
 	a.installer.KeepsPartitions = isOwner
 	if err == nil {
-		err = a.installer.RenameUniqueIndexes(ctx)
+		err = a.installer.RenameConstraints(ctx)
 	}
 	if err == nil {
 		err = a.installer.DropObsoleteObjects(ctx)
@@ -127,7 +127,13 @@ func (a *copyAlteration) alterTables(ctx context.Context, before *pgtable.Table,
 	if err != nil || !isOwner {
 		return err
 	}
-	return a.endPauses(ctx)
+	if err := a.endPauses(ctx); err != nil {
+		return err
+	}
+	if err := a.installer.RequireReplacements(); err != nil {
+		return failure.New(failure.Halted, "%s keeps its old definition, because it %v; correct that, and the migration continues", a.store.Name, err)
+	}
+	return nil
 }
 
 // repairIfRowsDiffer starts a repair if the user's own alteration has left other values than the source's,

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -62,19 +63,19 @@ func (a *alteration) countMigration(ctx context.Context, sides []writeSide) (cou
 
 // checkWriteSides returns Refused if one of sides cannot follow the source, which had count migrations. If it has to ask
 // them, it first rolls the alteration back, so that the application does not wait for their answers.
-func (a *alteration) checkWriteSides(ctx context.Context, sides []writeSide, policyRoles []string, count int64) (isRolledBack bool, err error) {
+func (a *alteration) checkWriteSides(ctx context.Context, sides []writeSide, plan changePlan, count int64) (isRolledBack bool, err error) {
 	if len(sides) == 0 {
 		return false, nil
 	}
 	blueprint, err := a.readObjectBlueprint(ctx)
 	isAhead := func(side writeSide) bool { return side.migrationCount > count }
-	if err != nil || !blueprint.UsesRelations() && len(policyRoles) == 0 && !slices.ContainsFunc(sides, isAhead) {
+	if err != nil || !blueprint.UsesRelations() && len(plan.summary.PolicyRoles) == 0 && !plan.changesObjects && !slices.ContainsFunc(sides, isAhead) {
 		return false, err
 	}
 	if _, err := a.connection.Exec(ctx, "ROLLBACK"); err != nil {
 		return true, err
 	}
-	return true, checkBlueprintOnSides(ctx, sides, blueprint, policyRoles, count)
+	return true, checkBlueprintOnSides(ctx, sides, blueprint, plan, count)
 }
 
 func (a *alteration) readObjectBlueprint(ctx context.Context) (*pgddl.Blueprint, error) {
@@ -85,15 +86,19 @@ func (a *alteration) readObjectBlueprint(ctx context.Context) (*pgddl.Blueprint,
 	return pgddl.ReadObjectBlueprint(ctx, a.connection, group)
 }
 
-func checkBlueprintOnSides(ctx context.Context, sides []writeSide, blueprint *pgddl.Blueprint, policyRoles []string, sourceCount int64) error {
-	return meta.ForEachStore(sides, func(_ int, side writeSide) error {
-		return side.checkBlueprint(ctx, blueprint, policyRoles, sourceCount)
+func checkBlueprintOnSides(ctx context.Context, sides []writeSide, blueprint *pgddl.Blueprint, plan changePlan, sourceCount int64) error {
+	return meta.ForEachStore(sides, func(index int, side writeSide) error {
+		// The shards of a database share those objects.
+		own := plan
+		own.changesObjects = plan.changesObjects &&
+			!slices.ContainsFunc(sides[:index], func(earlier writeSide) bool { return earlier.FirstInDatabase == side.FirstInDatabase })
+		return side.checkBlueprint(ctx, blueprint, own, sourceCount)
 	})
 }
 
-func (w writeSide) checkBlueprint(ctx context.Context, blueprint *pgddl.Blueprint, policyRoles []string, sourceCount int64) error {
+func (w writeSide) checkBlueprint(ctx context.Context, blueprint *pgddl.Blueprint, plan changePlan, sourceCount int64) error {
 	return w.Pools.Connect(ctx, w.Pools.Sink, func(connection *pgx.Conn) error {
-		if err := w.requireRoles(ctx, connection, policyRoles); err != nil {
+		if err := w.requireRoles(ctx, connection, plan.summary.PolicyRoles); err != nil {
 			return err
 		}
 		installer := tabledef.TableDefinition{Store: w.Store}.NewInstaller(blueprint, connection)
@@ -107,6 +112,11 @@ func (w writeSide) checkBlueprint(ctx context.Context, blueprint *pgddl.Blueprin
 		missing, err := installer.ListMissingRelations(ctx)
 		if len(missing) > 0 {
 			return failure.New(failure.Refused, "%s is a write side, and %s; fix: %s", w.Name, missing[0].Message, missing[0].Fix)
+		} else if err != nil || !plan.changesObjects {
+			return err
+		}
+		if err = installer.RehearseSharedObjects(ctx); errors.Is(err, pgddl.ErrCannotCreate) {
+			return failure.New(failure.Refused, "%s is a write side, and %v", w.Name, err)
 		}
 		return err
 	})

@@ -155,7 +155,7 @@ func (s *sourceStep) attempt(ctx context.Context, a *alteration, pause *writePau
 			return err
 		}
 	}
-	s.needsPause = a.isCutOver && s.plan.dependsOnRows
+	s.needsPause = a.isCutOver && s.plan.needsPause
 	return s.commitUnlessRehearsing(ctx, a, pause)
 }
 
@@ -189,7 +189,7 @@ func (s *sourceStep) commitUnlessRehearsing(ctx context.Context, a *alteration, 
 		}
 	}
 	if !s.isRehearsed {
-		if isRolledBack, err := a.checkWriteSides(ctx, s.writeSides, s.plan.summary.PolicyRoles, count); err != nil || isRolledBack {
+		if isRolledBack, err := a.checkWriteSides(ctx, s.writeSides, s.plan, count); err != nil || isRolledBack {
 			s.isRehearsed = err == nil
 			return err
 		}

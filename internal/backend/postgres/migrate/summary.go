@@ -34,6 +34,8 @@ type tableSummary struct {
 	// FilledTables has the tables whose shard key a trigger of `prepare` fills.
 	FilledTables []uint32
 	PolicyRoles  []string
+	// RoutineDigest changes with any routine or extension of the database.
+	RoutineDigest string
 }
 
 // rowRule is a constraint, a NOT NULL or a unique index of a co-located relation or of a domain in it.
@@ -41,7 +43,7 @@ type rowRule struct {
 	// Relation is an OID, or "" for a domain.
 	Relation, Definition string
 	// FirstColumn is the lowest attnum of a rule that any row satisfies if the total table's rows do, provided that all
-	// its columns are new. Otherwise it is 0.
+	// its columns are new, and that a shard can add as NOT VALID. Otherwise it is 0.
 	FirstColumn int
 }
 
@@ -66,7 +68,8 @@ SELECT (SELECT jsonb_object_agg(link, relnamespace || ' ' || relname) FROM {meta
   (SELECT jsonb_object_agg(oid, relnatts) FROM colocated JOIN pg_class ON oid = relation),
   (SELECT jsonb_agg(rule) FROM (
     SELECT relation::text, rule.* FROM colocated, LATERAL (
-      SELECT replace(pg_get_constraintdef(oid), ' NOT VALID', ''), (SELECT min(number) FROM unnest(conkey) number WHERE contype <> 'x')
+      SELECT replace(pg_get_constraintdef(oid), ' NOT VALID', ''), (SELECT min(number) FROM unnest(conkey) number
+          WHERE contype = 'c' OR contype = 'f' AND (SELECT relkind FROM pg_class WHERE oid = relation) <> 'p')
         FROM pg_constraint WHERE conrelid = relation AND contype IN ('c', 'f', 'x') AND conparentid = 0 AND coninhcount = 0
       UNION ALL SELECT 'NOT NULL ' || attnum, CASE WHEN atthasdef THEN attnum END FROM pg_attribute
         WHERE attrelid = relation AND attnum > 0 AND attnotnull
@@ -78,7 +81,9 @@ SELECT (SELECT jsonb_object_agg(link, relnamespace || ' ' || relname) FROM {meta
   ) rule("Relation", "Definition", "FirstColumn")),
   ARRAY(SELECT tgrelid FROM colocated JOIN pg_trigger ON tgrelid = relation AND tgname = '~fill_shard_key'),
   ARRAY(SELECT DISTINCT rolname::text FROM {meta}.list_relations() JOIN pg_policy ON polrelid = relation
-    JOIN pg_roles r ON r.oid = ANY(polroles))`
+    JOIN pg_roles r ON r.oid = ANY(polroles)),
+  (SELECT concat(sum(hashtextextended(version, 0))) FROM (SELECT (oid, xmin)::text FROM pg_proc WHERE oid >= 16384
+    UNION ALL SELECT (oid, xmin)::text FROM pg_extension) versions(version))`
 
 func (a *alteration) summarizeTable(ctx context.Context) (summary tableSummary, err error) {
 	err = pgtable.WithPortableOutput(ctx, a.connection, func() error {

@@ -11,6 +11,9 @@ import (
 // CreateTypes creates what the blueprint's columns need outside the table, such as types and their values.
 // The caller has run BeginInstallation, and commits before AlterColumns, which may use a new enum value.
 func (i *Installer) CreateTypes(ctx context.Context) error {
+	if err := i.renameReplacedTypes(ctx); err != nil {
+		return err
+	}
 	if err := i.applyObjects(ctx, PhaseTable, i.Blueprint.sharedObjects, i.readSharedObjects); err != nil {
 		return err
 	}

@@ -53,7 +53,8 @@ func findMismatches(expected, actual []object) (mismatches []mismatch) {
 	for i := range expected {
 		found := unmatched[expected[i].Name]
 		delete(unmatched, expected[i].Name)
-		if found == nil || !found.IsDisabled && expected[i].Definition != found.Definition {
+		if found == nil || !found.IsDisabled && expected[i].Definition != found.Definition ||
+			expected[i].NeedsOwner && expected[i].Owner != found.Owner {
 			mismatches = append(mismatches, mismatch{&expected[i], found})
 		}
 	}

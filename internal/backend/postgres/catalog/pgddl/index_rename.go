@@ -7,21 +7,50 @@ import (
 	"strings"
 )
 
-// RenameUniqueIndexes follows the source where it has renamed a unique index, or has made a constraint of one. It precedes
-// DropObsoleteObjects. Dropping such an index and building it again would let a write side commit duplicates meanwhile.
-func (i *Installer) RenameUniqueIndexes(ctx context.Context) error {
-	if !slices.ContainsFunc(i.Blueprint.tableObjects, func(o object) bool { return isUniqueIndex(&o) }) {
+// RenameConstraints follows the source where it has renamed a constraint or a unique index, or has made a constraint of
+// an index. It precedes DropObsoleteObjects. Without the object, a write side could commit rows that violate it.
+func (i *Installer) RenameConstraints(ctx context.Context) error {
+	if !slices.ContainsFunc(i.Blueprint.tableObjects, func(o object) bool { return isUniqueIndex(&o) || isConstraint(&o) }) {
 		return nil
 	}
 	actual, err := i.readTableObjects(ctx)
 	if err != nil {
 		return err
 	}
-	statements := planIndexRenames(findMismatches(i.Blueprint.tableObjects, actual))
+	mismatches := findMismatches(i.Blueprint.tableObjects, actual)
+	statements := append(planConstraintRenames(mismatches), planIndexRenames(mismatches)...)
 	if len(statements) == 0 {
 		return nil
 	}
-	return i.attempt(ctx, &object{Name: "the new names of the unique indexes", Phase: PhaseIndexes}, statements...)
+	return i.attempt(ctx, &object{Name: "the new names of the constraints", Phase: PhaseIndexes}, statements...)
+}
+
+func isConstraint(o *object) bool { return strings.HasPrefix(o.Address, "CONSTRAINT ") }
+
+// planConstraintRenames pairs each missing constraint with a surplus one of the same table and definition.
+func planConstraintRenames(mismatches []mismatch) (statements []string) {
+	// The address of a table's constraint has the name before the table, which starts with schemaPlaceholder.
+	splitAddress := func(o *object) (name, table string) {
+		name, table, _ = strings.Cut(strings.TrimPrefix(o.Address, "CONSTRAINT "), " ON "+schemaPlaceholder)
+		return name, schemaPlaceholder + table
+	}
+	surplus := slices.DeleteFunc(slices.Clone(mismatches), func(m mismatch) bool { return m.expected != nil || !isConstraint(m.actual) })
+	for _, missing := range mismatches {
+		if missing.actual != nil || !isConstraint(missing.expected) {
+			continue
+		}
+		name, table := splitAddress(missing.expected)
+		index := slices.IndexFunc(surplus, func(m mismatch) bool {
+			_, ownTable := splitAddress(m.actual)
+			return ownTable == table && m.actual.Definition == missing.expected.Definition
+		})
+		if index >= 0 {
+			oldName, _ := splitAddress(surplus[index].actual)
+			statements = append(statements, "ALTER TABLE "+table+" RENAME CONSTRAINT "+oldName+" TO "+name)
+			surplus = slices.Delete(surplus, index, index+1)
+		}
+	}
+	return statements
 }
 
 // planIndexRenames uses temporary names, because one index may get the old name of another.

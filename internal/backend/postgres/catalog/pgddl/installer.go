@@ -29,6 +29,8 @@ type Installer struct {
 	// isRehearsal means that SequenceRanges is arbitrary, because the source has no limits yet.
 	isRehearsal bool
 	refusals    []refusal
+	// replacedNames has the objects that DropObsoleteObjects has dropped, and that have a successor.
+	replacedNames []string
 }
 
 // refusal is an object that the server did not create.
@@ -127,6 +129,9 @@ func (i *Installer) Apply(ctx context.Context, phase Phase) error {
 		if err := i.beginPhase(ctx, phase); err != nil {
 			return err
 		}
+		if err := i.limitLockWait(ctx, ""); err != nil {
+			return err
+		}
 		if err := i.Apply(ctx, phase); err != nil {
 			return err
 		}
@@ -151,6 +156,9 @@ func (i *Installer) Apply(ctx context.Context, phase Phase) error {
 	)
 	if phase != PhaseAccess || lacksPolicy {
 		return nil
+	}
+	if err := i.dropObsoleteSharedObjects(ctx); err != nil {
+		return err
 	}
 	if _, err := i.Connection.Exec(ctx, replacedRoutineRemoval); err != nil {
 		return err
@@ -238,6 +246,11 @@ func (i *Installer) attempt(ctx context.Context, subject *object, statements ...
 		statements = []string{"SAVEPOINT object;\n" + strings.Join(statements, ";\n") + ";\nRELEASE object"}
 	}
 	for _, statement := range statements {
+		if !hasSavepoint {
+			if err := i.limitLockWait(ctx, statement); err != nil {
+				return err
+			}
+		}
 		_, err := i.Connection.Exec(ctx, i.resolveSchema(statement))
 		if err == nil {
 			continue
@@ -254,6 +267,21 @@ func (i *Installer) attempt(ctx context.Context, subject *object, statements ...
 		break
 	}
 	return nil
+}
+
+// limitLockWait precedes a transaction, or a statement of PhaseIndexes. On a write side the application queues behind a
+// request for a lock, unless that is of a concurrent build or a validation. Synchronize resets the setting.
+func (i *Installer) limitLockWait(ctx context.Context, statement string) (err error) {
+	switch {
+	case !i.KeepsPartitions:
+	case i.isInTransaction():
+		_, err = i.Connection.Exec(ctx, "SET LOCAL lock_timeout = '200ms'")
+	case strings.Contains(statement, " INDEX CONCURRENTLY ") || strings.Contains(statement, " VALIDATE CONSTRAINT "):
+		_, err = i.Connection.Exec(ctx, "SET lock_timeout = 0")
+	default:
+		_, err = i.Connection.Exec(ctx, "SET lock_timeout = '200ms'")
+	}
+	return err
 }
 
 // isTransient reports a lost connection, a deadlock, a lack of resources, a cancellation or a lock timeout.

@@ -87,6 +87,9 @@ func (i *Installer) mayChangeSharedObjects(ctx context.Context) (bool, error) {
 	if err != nil || hasReplacedRoutine || len(i.Blueprint.RevokedGrants) > 0 {
 		return true, err
 	}
+	if drops, err := i.listObsoleteObjectDrops(ctx); len(drops) > 0 || err != nil {
+		return true, err
+	}
 	if isLacking, err := i.lacksSharedObject(ctx, PhaseTable, PhaseIndexes, PhaseAccess); isLacking || err != nil {
 		return true, err
 	}

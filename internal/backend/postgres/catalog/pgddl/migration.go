@@ -3,6 +3,7 @@ package pgddl
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 )
@@ -16,7 +17,10 @@ func (i *Installer) BeginAlteration(ctx context.Context) error { return i.beginP
 // BuildIdentityIndexes builds the unique indexes of PhaseTable, outside a transaction. A table that gets a virtual
 // column needs one as its replica identity. An index on a new column fails, and is left for Synchronize.
 func (i *Installer) BuildIdentityIndexes(ctx context.Context) error {
-	defer func() { i.refusals = nil }()
+	defer func() {
+		i.refusals = nil
+		_, _ = i.Connection.Exec(ctx, "RESET lock_timeout") // The next statement reports a lost connection.
+	}()
 	return i.applyMismatches(ctx, func(m mismatch) *mismatch {
 		if m.actual != nil || m.expected.Phase != PhaseTable || len(m.expected.IndexBuilds) == 0 {
 			return nil
@@ -33,8 +37,22 @@ func (i *Installer) DropObsoleteObjects(ctx context.Context) error {
 			m.expected != nil && m.expected.Phase != PhaseAccess && !isCheckConstraint(m.expected) {
 			return nil
 		}
+		if m.expected != nil {
+			i.replacedNames = append(i.replacedNames, m.expected.Name)
+		}
 		return &mismatch{actual: m.actual}
 	})
+}
+
+// RequireReplacements precedes the commit of a write side's alteration. That must not commit without both versions of an
+// object, because the table would show or accept rows that the source does not.
+func (i *Installer) RequireReplacements() error {
+	for _, refused := range i.refusals {
+		if slices.Contains(i.replacedNames, refused.Name) {
+			return fmt.Errorf("%w %s: %s", ErrCannotCreate, refused.Name, refused.cause.Message)
+		}
+	}
+	return nil
 }
 
 func isCheckConstraint(o *object) bool { return strings.HasPrefix(o.Definition, "CHECK (") }

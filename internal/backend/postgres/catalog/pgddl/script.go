@@ -40,6 +40,14 @@ func (s IndexStatement) IsUnique() bool {
 	return strings.Contains(strings.ToUpper(s.Command), "UNIQUE")
 }
 
+// isNeededBy reports whether the index is unique, and statement may write to its table. It then cannot be postponed.
+func (s IndexStatement) isNeededBy(statement string) bool {
+	name := unquoteIdentifier(strings.TrimSpace(s.Table[strings.LastIndex(s.Table, ".")+1:]))
+	pattern := `(?i)\b(?:INSERT\s+INTO|MERGE\s+INTO|UPDATE(?:\s+ONLY)?)\s+(?:\S+\.)?"?` + regexp.QuoteMeta(name) + `(?:\W|\z)`
+	isWritten, _ := regexp.MatchString(pattern, statement) // Invalid UTF-8 is the only error, which the server reports.
+	return s.IsUnique() && isWritten
+}
+
 var (
 	// scriptTokenPattern matches a line comment, a quoted text, the tag of a dollar quote, a word, or one character.
 	scriptTokenPattern = regexp.MustCompile(`(?s)\A(?:--[^\n]*|[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'|"[^"]*"|` +
@@ -70,7 +78,7 @@ func ParseScript(text string) (script Script, err error) {
 	}
 	var settings []string
 	var localSetting, endedSetting string
-	for _, statement := range statements {
+	for position, statement := range statements {
 		if transactionPattern.MatchString(statement) {
 			endedSetting = localSetting
 			continue
@@ -83,10 +91,13 @@ func ParseScript(text string) (script Script, err error) {
 			return script, err
 		}
 		if parts := indexPattern.FindStringSubmatch(statement); parts != nil {
-			script.Indexes = append(script.Indexes, IndexStatement{Command: parts[1], IsConditional: parts[2] != "",
-				Name: parts[3], Table: parts[4], Definition: parts[5], Position: len(script.Statements),
-				Settings: settings})
-			continue
+			index := IndexStatement{Command: parts[1], IsConditional: parts[2] != "",
+				Name: parts[3], Table: parts[4], Definition: parts[5], Position: len(script.Statements), Settings: settings}
+			if !slices.ContainsFunc(statements[position+1:], index.isNeededBy) {
+				script.Indexes = append(script.Indexes, index)
+				continue
+			}
+			statement = fmt.Sprintf("%s %s%s ON %s%s", index.Command, parts[2], index.Name, index.Table, index.Definition)
 		}
 		script.Statements = append(script.Statements, concurrentDropPattern.ReplaceAllString(statement, "DROP INDEX"))
 		if settingPattern.MatchString(statement) && !transactionModePattern.MatchString(statement) {

@@ -1,7 +1,10 @@
 package pgddl
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -39,3 +42,31 @@ func (i *Installer) ApplyConstraints(ctx context.Context) error {
 		return &m
 	})
 }
+
+// RehearseSharedObjects returns an error if the database would refuse a type, a routine or an extension of the blueprint
+// for lack of a role, a privilege or a file. It changes nothing.
+func (i *Installer) RehearseSharedObjects(ctx context.Context) error {
+	if isLacking, err := i.lacksSharedObject(ctx, PhaseTable, PhaseAccess); !isLacking || err != nil {
+		return err
+	}
+	_, err := i.Connection.Exec(ctx, BeginInstallation+"; SET LOCAL lock_timeout = '200ms'")
+	for _, phase := range []Phase{PhaseTable, PhaseAccess} {
+		if err == nil {
+			err = i.applyObjects(ctx, phase, i.Blueprint.sharedObjects, i.readSharedObjects)
+		}
+	}
+	if _, rollbackErr := i.Connection.Exec(ctx, "ROLLBACK"); err != nil || rollbackErr != nil {
+		return cmp.Or(err, rollbackErr)
+	}
+	// Any other refusal may come from a column that the table has yet to get.
+	const notSupported, insufficientPrivilege, undefinedObject, undefinedFile = "0A000", "42501", "42704", "58P01"
+	for _, refused := range i.refusals {
+		if slices.Contains([]string{notSupported, insufficientPrivilege, undefinedObject, undefinedFile}, refused.cause.Code) {
+			return fmt.Errorf("%w %s: %s", ErrCannotCreate, refused.Name, refused.cause.Message)
+		}
+	}
+	return nil
+}
+
+// ErrCannotCreate is for an object that a write side needs, and that its server refuses.
+var ErrCannotCreate = errors.New("cannot create")
