@@ -84,6 +84,8 @@ type Table struct {
 	Cascades    []Cascade
 	// UsesStartTime means that a trigger calls now(). MayReadReference means that a policy may read a reference table.
 	UsesStartTime, MayReadReference bool
+	// ExemptRoles has those to which none of its policies with a subquery or a call applies.
+	ExemptRoles []string
 
 	// locators has the ways to find a row's shard, best first. NewCatalog sets it.
 	locators []locator
@@ -151,8 +153,8 @@ type Catalog struct {
 	signatureIndex
 
 	crossShardCode []*CrossShardCode
-	// crossShardUses has the worst of those that an event of a co-located table runs, directly or not.
-	crossShardUses map[codeKey]*CrossShardCode
+	// crossShardRuns has those that an event of a co-located table runs, directly or not.
+	crossShardRuns map[codeKey][]codeRun
 }
 
 // Definitions is what a Catalog is built from.

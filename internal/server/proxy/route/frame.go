@@ -23,6 +23,8 @@ type frame struct {
 	proof   *confinementProof
 	routine *Routine
 	schemas []string
+	// role is set within a routine with SECURITY DEFINER.
+	role string
 	// variables has no entry for one that is still NULL. A parameter is also under the name "$1".
 	variables map[string]*variable
 	// row is set for an expression, and transitionTables for a trigger.

@@ -40,8 +40,11 @@ func (a *analysis) openTable(name *ast.RangeVar, event Event) *relation {
 		result.occurrence = &occurrence{table: table}
 		a.occurrences = append(a.occurrences, result.occurrence)
 		a.addTableCode(table, event)
-	} else if a.addHidden(tableName, a.catalog.getImplicitReach(tableName)); event != OnRead {
+	} else if event != OnRead {
 		a.addHidden(tableName, a.catalog.getWriteReach(tableName, event, a.lexemes))
+	}
+	if table.ShardKey == "" && !slices.Contains(table.ExemptRoles, a.getRole()) {
+		a.addHidden(tableName, a.catalog.getImplicitReach(tableName))
 	}
 	for i, column := range table.Columns {
 		result.columns[i].name, result.columns[i].types = column.Name, typeSet{column.TypeOID}

@@ -22,7 +22,7 @@ type confinementProof struct {
 	table   *Table
 
 	// uses has the co-located tables that the code reads and writes, whose own code then runs too.
-	uses           map[codeKey]bool
+	uses           map[tableUse]bool
 	violations     []*CrossShardCode
 	statementCount int
 	// callers has the routines that are being analyzed.
@@ -63,6 +63,9 @@ func (p *confinementProof) analyzeRoutine(routine *Routine, callee *frame) {
 	if routine.Body == "" {
 		p.report(false, "calls %s(), whose statements are unknown", routine.Name)
 		return
+	}
+	if callee.role = routine.Definer; callee.role == "" && len(p.callers) > 0 {
+		callee.role = p.callers[len(p.callers)-1].role
 	}
 	callee.routine, p.callers = routine, append(p.callers, callee)
 	steps := splitRoutine(routine)

@@ -20,6 +20,8 @@ type TableCode struct {
 	// Expression is SQL in which the row's columns are visible. It is "" for a trigger, and if it could not be deparsed.
 	Expression string
 	IsPolicy   bool
+	// ExemptRoles has those to which a policy does not apply.
+	ExemptRoles []string
 
 	// FunctionSchema and Function name a trigger's function, and Arguments are its TG_ARGV.
 	FunctionSchema, Function string
@@ -72,9 +74,24 @@ func (c *Catalog) fillTexts(definitions Definitions, readTexts func(ids []string
 	}
 }
 
-// analyzeTableCode sets crossShardCode and crossShardUses. It follows computeReach.
+// tableUse is a read or write of a co-located table by code. role is "" for that of the client's statement.
+type tableUse struct {
+	codeKey
+	role string
+	// isCascade means that no policy applies.
+	isCascade bool
+}
+
+// codeRun is a run of code as role, which is as in tableUse.
+type codeRun struct {
+	*CrossShardCode
+	role string
+}
+
+// analyzeTableCode sets crossShardCode and crossShardRuns. It follows computeReach.
 func (c *Catalog) analyzeTableCode(code []*TableCode) {
-	uses, found := map[codeKey][]codeKey{}, map[codeKey]*CrossShardCode{}
+	uses := map[codeKey][]tableUse{}
+	c.crossShardRuns = map[codeKey][]codeRun{}
 	for _, current := range code {
 		table, flags := c.tables[current.Table], c.reach[codeKey{current.ID, OnCall}]
 		if table == nil {
@@ -84,70 +101,70 @@ func (c *Catalog) analyzeTableCode(code []*TableCode) {
 		if flags&tableCodeFlags == 0 {
 			continue
 		}
-		proof := &confinementProof{catalog: c, code: current, table: table, uses: map[codeKey]bool{}}
+		proof := &confinementProof{catalog: c, code: current, table: table, uses: map[tableUse]bool{}}
 		proof.prove()
 		c.crossShardCode = append(c.crossShardCode, proof.violations...)
 		for _, event := range current.Events {
 			key := codeKey{table.Name, event}
 			uses[key] = slices.AppendSeq(uses[key], maps.Keys(proof.uses))
 			for _, violation := range proof.violations {
-				found[key] = chooseWorse(found[key], violation)
+				c.crossShardRuns[key] = append(c.crossShardRuns[key], codeRun{CrossShardCode: violation})
 			}
 		}
 	}
 	for _, table := range c.tables {
 		for _, cascade := range table.Cascades {
 			key := codeKey{table.Name, OnDelete}
-			uses[key] = append(uses[key], codeKey{cascade.Child, cascade.Event})
+			uses[key] = append(uses[key], tableUse{codeKey: codeKey{cascade.Child, cascade.Event}, isCascade: true})
 		}
 	}
+	c.propagateRuns(uses)
+}
+
+// propagateRuns gives each event the runs of the events that its code causes.
+func (c *Catalog) propagateRuns(uses map[codeKey][]tableUse) {
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for user, used := range uses {
-			for _, key := range used {
-				if worse := chooseWorse(found[user], found[key]); worse != found[user] {
-					found[user], hasChanged = worse, true
+			for _, use := range used {
+				for _, run := range c.crossShardRuns[use.codeKey] {
+					run.role = cmp.Or(run.role, use.role)
+					isSkipped := use.isCascade && run.IsPolicy && run.Table == use.name
+					if !isSkipped && !slices.Contains(c.crossShardRuns[user], run) {
+						c.crossShardRuns[user], hasChanged = append(c.crossShardRuns[user], run), true
+					}
 				}
 			}
 		}
 	}
-	c.crossShardUses = found
 }
 
-// chooseWorse returns the one that restricts a statement more. Either can be nil.
-func chooseWorse(first, second *CrossShardCode) *CrossShardCode {
-	getRank := func(code *CrossShardCode) int {
-		switch {
-		case code == nil:
-			return 0
-		case !code.IsCertain:
-			return 1
-		case !code.IsPolicy:
-			return 2
-		}
-		return 3
+// getRole returns the role that runs the statement, or "" if that is not known.
+func (a *analysis) getRole() string {
+	if a.frame != nil {
+		return a.frame.role
 	}
-	if getRank(second) > getRank(first) {
-		return second
-	}
-	return first
+	return a.query.environment.User
 }
 
 // addTableCode records that the statement runs the code of a co-located table for event.
 func (a *analysis) addTableCode(table *Table, event Event) {
 	for _, key := range []codeKey{{table.Name, OnRead}, {table.Name, event}} {
 		if a.frame != nil {
-			a.frame.proof.uses[key] = true
+			a.frame.proof.uses[tableUse{codeKey: key, role: a.getRole()}] = true
+			continue
 		}
-		switch code := a.catalog.crossShardUses[key]; {
-		case code == nil:
-		case !code.IsCertain:
-			a.prefersSource = true
-		case code.IsPolicy:
-			// A named shard key must not hide rows from a policy.
-			a.hiddenFlags, a.crossShardCode = a.hiddenFlags|ReadsShard|NeedsSource, code
-		default:
-			a.hiddenFlags, a.crossShardCode = a.hiddenFlags|ReadsShard, cmp.Or(a.crossShardCode, code)
+		for _, run := range a.catalog.crossShardRuns[key] {
+			switch {
+			case slices.Contains(run.ExemptRoles, cmp.Or(run.role, a.getRole())):
+			case !run.IsCertain:
+				a.prefersSource = true
+			case run.IsPolicy:
+				// A named shard key must not hide rows from a policy.
+				a.hiddenFlags, a.crossShardCode = a.hiddenFlags|ReadsShard|NeedsSource, run.CrossShardCode
+			default:
+				a.hiddenFlags, a.crossShardCode = a.hiddenFlags|ReadsShard, cmp.Or(a.crossShardCode, run.CrossShardCode)
+			}
 		}
 	}
 }

@@ -207,3 +207,40 @@ func TestStatementThatRunsCrossShardCodeLeavesTheShard(t *testing.T) {
 	check(f.source.Catalog.Refresh(&sqltext.Statement{}))
 	f.expectKinds("shard by key: SELECT FROM history WHERE account_id = 1")
 }
+
+func TestPolicyRestrictsOnlyTheRolesToWhichItApplies(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newCodeGroup(), codeTables+`
+		CREATE ROLE policy_owner; CREATE ROLE policy_reader; CREATE ROLE policy_member;
+		ALTER TABLE history OWNER TO policy_owner, ENABLE ROW LEVEL SECURITY; ALTER TABLE carriers ENABLE ROW LEVEL SECURITY;
+		CREATE POLICY shipped ON history TO policy_reader, policy_owner USING (has_shipment(weight));
+		CREATE POLICY used ON carriers TO policy_reader USING (EXISTS (TABLE shipments));
+		CREATE FUNCTION prune() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+			AS 'BEGIN DELETE FROM history WHERE account_id = NEW.account_id; RETURN NULL; END';
+		ALTER FUNCTION prune OWNER TO policy_owner;
+		CREATE TRIGGER prune AFTER UPDATE ON totals FOR EACH ROW EXECUTE FUNCTION prune()`)
+	const direct, triggered = "DELETE FROM history WHERE account_id = 1", "UPDATE totals SET weight = 1 WHERE account_id = 1"
+	const joined = "DELETE FROM legs USING carriers WHERE account_id = 1"
+	for _, step := range []struct {
+		change, role, text string
+		expected           route.Kind
+	}{
+		{"", "policy_reader", direct, route.Refused},
+		{"", "policy_reader", joined, route.Refused},
+		{"", "policy_reader", triggered, route.Keyed},
+		{"", "policy_owner", direct, route.Keyed},
+		{"", "policy_member", direct, route.Keyed},
+		{"", "policy_member", joined, route.Keyed},
+		{"", "an unknown role", direct, route.Refused},
+		{"GRANT policy_reader TO policy_member", "policy_member", direct, route.Refused},
+		{"ALTER ROLE policy_member BYPASSRLS", "policy_member", direct, route.Keyed},
+		{"ALTER TABLE history FORCE ROW LEVEL SECURITY", "policy_owner", direct, route.Refused},
+		{"", "policy_member", triggered, route.Refused},
+	} {
+		f.changeSchema(step.change)
+		session := route.Environment{SearchPath: "public", User: step.role}
+		if kind := f.planner.PlanText(f.source.Catalog.GetRouting(), session, step.text).Statements[0].Kind; kind != step.expected {
+			t.Errorf("%+v: got %s", step, kind)
+		}
+	}
+}

@@ -13,6 +13,15 @@ members(class, object) AS (
     SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (class, object) AND deptype IN ('a', 'i', 'e')
     UNION ALL SELECT refclassid, refobjid FROM pg_depend WHERE (classid, objid) = (class, object)
       AND (refclassid <> 'pg_class'::regclass OR (SELECT relkind FROM pg_class WHERE oid = refobjid) = 'S')) related),
+-- The roles to which each policy of the group with a subquery or a call applies, or does not.
+policy_roles AS (
+  SELECT p.oid AS policy, polrelid, rolname, NOT relrowsecurity OR rolsuper OR rolbypassrls
+    OR NOT relforcerowsecurity AND pg_has_role(r.oid, relowner, 'USAGE')
+    OR NOT EXISTS (SELECT FROM unnest(polroles) target WHERE CASE target WHEN 0 THEN true ELSE pg_has_role(r.oid, target, 'USAGE') END)
+    AS is_exempt
+  FROM pg_policy p JOIN pg_class c ON c.oid = polrelid, pg_roles r
+  WHERE polrelid IN (SELECT object FROM members WHERE class = 'pg_class'::regclass)
+    AND concat(polqual, polwithcheck) ~ ':relid |(funcid|resulttype) [0-9]{5}'),
 trigger_events(event, mask) AS (VALUES (2, 4), (3, 16), (4, 8 | 32)),
 -- The code of the co-located tables, without tablesplit's own triggers and the expressions of built-in functions alone.
 table_code(id, relation, name, events, tree, is_policy, trigger) AS (

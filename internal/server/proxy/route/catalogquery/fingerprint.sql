@@ -14,6 +14,11 @@ SELECT sum(hashtext(version)) FROM (
       UNION ALL SELECT xmin, oid FROM pg_ts_config UNION ALL SELECT xmin, oid FROM pg_ts_dict
       UNION ALL SELECT xmin, oid FROM pg_constraint WHERE contypid <> 0) objects(version, object)
     WHERE object >= 16384
+  UNION ALL SELECT version FROM (
+      SELECT concat_ws(' ', oid, rolname, rolsuper, rolbypassrls) FROM pg_roles
+      UNION ALL SELECT concat_ws(' ', xmin, oid) FROM pg_auth_members
+      UNION ALL SELECT concat_ws(' ', oid, relowner, relforcerowsecurity) FROM pg_class WHERE relrowsecurity) roles(version)
+    WHERE EXISTS (SELECT FROM pg_policy WHERE concat(polqual, polwithcheck) ~ ':relid |(funcid|resulttype) [0-9]{5}')
   -- The columns of the types that initdb has not created, which can have constraints and casts.
   UNION ALL SELECT concat_ws(' ', objid, objsubid, refobjid) FROM pg_depend WHERE refclassid = 'pg_type'::regclass
     AND classid = 'pg_class'::regclass AND objsubid > 0 AND objid IN (SELECT oid FROM relations)

@@ -11,7 +11,7 @@ routines AS (
         WHERE (mode IN ('o', 't')) IS NOT TRUE),
       'SearchPath', (SELECT substr(setting, 13) FROM unnest(proconfig) setting WHERE setting ^@ 'search_path='),
       'Body', prosrc, 'ID', CASE WHEN prosqlbody IS NOT NULL THEN concat_ws(' ', 'code', p.tableoid, p.oid, p.xmin) END,
-      'IsProcedural', lanname = 'plpgsql') END AS fields
+      'Definer', CASE WHEN prosecdef THEN pg_get_userbyid(proowner) END, 'IsProcedural', lanname = 'plpgsql') END AS fields
   FROM pg_proc p JOIN pg_language l ON l.oid = prolang
   WHERE NOT 'internal'::regtype::oid = ANY (proargtypes::oid[])
   UNION ALL SELECT o.tableoid, o.oid, oprnamespace, jsonb_build_object('Name', oprname, 'Function', proname,

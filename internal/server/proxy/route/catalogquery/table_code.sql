@@ -1,5 +1,6 @@
 -- The rows of table_code, as JSON for a list of route.TableCode.
 SELECT json_agg(json_build_object('ID', id, 'Name', name, 'Table', root, 'Relation', relname, 'Events', events,
+  'ExemptRoles', ARRAY(SELECT rolname FROM policy_roles WHERE is_policy AND is_exempt AND policy::text = split_part(id, ' ', 3)),
   'IsPolicy', is_policy, 'FunctionSchema', nspname, 'Function', proname, 'IsBefore', tgtype & 2 <> 0,
   'TransitionTables', array_remove(ARRAY[tgoldtable, tgnewtable], NULL),
   'Arguments', (string_to_array(encode(tgargs, 'escape'), '\000'))[1:tgnargs],

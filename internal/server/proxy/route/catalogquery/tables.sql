@@ -54,6 +54,7 @@ SELECT json_agg(json_build_object(
     WHERE relation = tables.oid),
   'MayReadReference', EXISTS (
     SELECT FROM pg_policy WHERE polrelid = tables.oid AND concat(polqual, polwithcheck) ~ ':relid |:funcid [0-9]{5}'),
+  'ExemptRoles', ARRAY(SELECT rolname FROM policy_roles WHERE polrelid = tables.oid GROUP BY rolname HAVING bool_and(is_exempt)),
   'UniqueKeys', (
     SELECT json_agg(json_build_object('Name', relname, 'Columns', (
       SELECT json_agg(attname ORDER BY position) FROM unnest(indkey::int2[]) WITH ORDINALITY numbers(number, position)
