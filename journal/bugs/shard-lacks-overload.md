@@ -14,5 +14,7 @@
   statement to its log.
 - **Cost:** none for a cached plan. A statement whose choice depends on a number's digits, or that names a text search configuration
   while the shards lack some, is planned at each execution.
-- **Not fixed:** rows that were added to an extension's table are still not copied or compared.
-- **Tests:** `go test ./internal/server/proxy/source -run Overload`, `go test ./test/proxy -run RandomSpellings`.
+- **Rows of an extension's table,** such as `spatial_ref_sys`, were missing in the same way. `check` and the cutover now compare
+  those that `pg_dump` would save. They are not copied, because tablesplit's role rarely may write that table.
+- **Tests:** `go test ./internal/server/proxy/source -run Overload`, `go test ./test/proxy -run RandomSpellings`,
+  `go test ./internal/backend/postgres -run ExtensionsTable`.

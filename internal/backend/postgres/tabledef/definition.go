@@ -192,7 +192,13 @@ func (d TableDefinition) Compare(
 	if err != nil {
 		return nil, err
 	}
-	differences, err := d.NewInstaller(blueprint, connection).Compare(ctx, isLoaded)
+	installer := d.NewInstaller(blueprint, connection)
+	differences, err := installer.Compare(ctx, isLoaded)
+	if err == nil {
+		var missingRows []pgddl.Difference
+		missingRows, err = installer.CompareExtensionRows(ctx)
+		differences = append(differences, missingRows...)
+	}
 	problems := catalog.ConvertDifferences(differences)
 	for i := range problems {
 		problem := &problems[i]

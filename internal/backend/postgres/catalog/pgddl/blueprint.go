@@ -90,6 +90,7 @@ type Blueprint struct {
 	sharedObjects, tableObjects []object
 	privileges                  []privilege
 	settings                    []roleSetting
+	extensionTables             []extensionTable
 	isCombined                  bool
 	// relocated returns the blueprint for other schemas, which instead has the relocation that made it.
 	relocated  func() *Blueprint
@@ -119,6 +120,9 @@ func ReadBlueprint(ctx context.Context, connection *pgx.Conn, group Group) (*Blu
 			return err
 		}
 		if b.privileges, err = b.readPrivileges(ctx, connection); err != nil {
+			return err
+		}
+		if b.extensionTables, err = b.readExtensionTables(ctx, connection); err != nil {
 			return err
 		}
 		b.settings, err = b.readRoleSettings(ctx, connection)
