@@ -43,6 +43,7 @@ var stateCases = map[string][]string{
 		"SELECT pg_temp.f()", readB, "ROLLBACK",
 	},
 	"a cursor":                          {becomeTenantA, "BEGIN", "DECLARE c CURSOR FOR SELECT enter_tenant('{b}', true)", readB, "FETCH c", readB, "COMMIT"},
+	"a routine's read-only mode":        {"BEGIN", "DO $$ BEGIN SET LOCAL transaction_read_only = on; END $$", updateB, "ROLLBACK"},
 	"dynamic SQL":                       {"SET ROLE tenant", "SELECT run('SET app.account = {a}')"},
 	"a statement of SQL's PREPARE":      {"SET ROLE tenant", "PREPARE p AS SELECT set_config('app.account', $1, false)", "EXECUTE p('{a}')"},
 	"a change on a shard, under a lock": {becomeTenantA, "BEGIN", "SELECT pg_advisory_xact_lock(2)", updateB, setAccountOnB, "COMMIT"},

@@ -3,7 +3,6 @@ package proxy
 import (
 	"cmp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
@@ -20,8 +19,9 @@ const extendSearchQuery = "SELECT WHERE pg_catalog.set_config('search_path', " +
 	"pg_catalog.quote_ident($1) || ',' || pg_catalog.current_setting('search_path'), true) IS NULL"
 
 var (
-	changedSettingsQuery = buildStateQuery(withSettings, "TABLE setting_rows UNION ALL "+temporaryRows)
-	applySettingsPlan    = &route.Plan{Kind: route.Tableless, Flags: route.CallsSetConfig | route.IsLocal}
+	changedSettingsQuery = buildStateQuery(withSettings, `TABLE setting_rows UNION ALL SELECT '1', name, setting FROM settings
+		WHERE name = 'transaction_read_only' AND setting = 'on' UNION ALL `+temporaryRows)
+	applySettingsPlan = &route.Plan{Kind: route.Tableless, Flags: route.CallsSetConfig | route.IsLocal}
 )
 
 // loggedSettings is the last result of changedSettingsQuery.
@@ -129,17 +129,18 @@ func (s *session) logSettings(settings []setting) {
 		state.merge.recordChanges(s.server, before, settings)
 	}
 	state.logged = loggedSettings{transactionID: transaction.id, settings: settings}
-	// Finding the settings to reset costs a read of pg_settings.
-	resetsOthers := slices.ContainsFunc(transaction.log, func(entry logEntry) bool { return isLogged(entry.plan) }) ||
-		slices.ContainsFunc(state.settings.settings, func(old setting) bool { return findSetting(settings, old.name).kind == 0 })
-	encoded := s.identity.encodeSettings(settings)
 	if last := len(transaction.log) - 1; last >= 0 && transaction.log[last].plan == applySettingsPlan &&
 		len(listChangedNames(before, settings)) == 0 {
 		return
 	}
+	query := applySettingsQuery
+	if slices.ContainsFunc(transaction.log, func(entry logEntry) bool { return isLogged(entry.plan) }) ||
+		slices.ContainsFunc(state.settings.settings, func(old setting) bool { return findSetting(settings, old.name).kind == 0 }) {
+		query = replaceSettingsQuery
+	}
 	s.recordControl(logEntry{
-		plan: applySettingsPlan, text: applySettingsQuery, parameterTypes: emptyStatementKey.parameterTypes,
-		arguments: encodeArguments(encoded, "true", strconv.FormatBool(resetsOthers)),
+		plan: applySettingsPlan, text: query, parameterTypes: emptyStatementKey.parameterTypes,
+		arguments: encodeArguments(s.identity.encodeSettings(settings), "true"),
 	})
 }
 

@@ -176,9 +176,8 @@ func (s *session) updateSettings() {
 		server.output = append(server.output, resetSettings...)
 		reset.commandCount++
 	}
-	const binaryFalse, binaryTrue = "\x00", "\x01"
-	server.output = appendCommand(server.output, applySettingsQuery, s.identity.encodeSettings(settings.settings),
-		binaryFalse, binaryTrue)
+	const binaryFalse = "\x00"
+	server.output = appendCommand(server.output, replaceSettingsQuery, s.identity.encodeSettings(settings.settings), binaryFalse)
 	server.output = append(server.output, resetCommit...)
 	server.hasUnnamedStatement, server.settings = false, settings
 	server.expectReset(reset)

@@ -46,7 +46,9 @@ const withArguments = `WITH arguments(names, login, group_names) AS (SELECT pg_c
 const temporaryRows = `SELECT ':', relname::pg_catalog.text, '' FROM pg_catalog.pg_class, arguments
 	WHERE relname = ANY(group_names) AND relnamespace = pg_catalog.pg_my_temp_schema()`
 
-const withSettings = withArguments + `, settings AS MATERIALIZED (SELECT * FROM pg_catalog.pg_settings),
+const withSettings = withArguments + `, settings AS MATERIALIZED (
+		SELECT name, setting, reset_val, source, context, category FROM pg_catalog.pg_settings
+		WHERE source = 'session' OR pg_catalog.strpos(name, '.') > 0 OR name IN ('application_name', 'transaction_read_only')),
 	setting_rows(kind, name, value) AS (
 		SELECT CASE WHEN ` + isBackendSetting + ` THEN '7'
 				WHEN context = 'user' OR pg_catalog.has_parameter_privilege(login, name, 'SET') THEN '1'
@@ -70,21 +72,26 @@ func buildStateQuery(with, rows string) string {
 	ORDER BY kind COLLATE pg_catalog."C", name COLLATE pg_catalog."C", start`
 }
 
-// applySettingsQuery gives a connection the settings of encodeSettings in $1, for the transaction if $2. With $3 it
-// resets those that $1 lacks. An empty custom setting keeps its default if a loaded extension defines it.
-const applySettingsQuery = `WITH given(step, name, value) AS (
+// applySettingsQuery gives a connection the settings of encodeSettings in $1, for the transaction if $2.
+// replaceSettingsQuery also resets those that $1 lacks, which costs a read of pg_settings.
+var applySettingsQuery, replaceSettingsQuery = buildApplyQuery("false"), buildApplyQuery("true")
+
+// An empty custom setting keeps its default if a loaded extension defines it.
+func buildApplyQuery(resetsOthers string) string {
+	return `WITH given(step, name, value) AS (
 		SELECT step, pg_catalog.convert_from(pg_catalog.decode(pg_catalog.split_part(entry, '=', 1), 'hex'), 'UTF8'),
 			pg_catalog.convert_from(pg_catalog.decode(pg_catalog.split_part(entry, '=', 2), 'hex'), 'UTF8')
 		FROM pg_catalog.string_to_table($1, ',') WITH ORDINALITY entries(entry, step))
 	SELECT FROM (SELECT * FROM given UNION ALL
 		SELECT CASE WHEN context = 'user' OR pg_catalog.has_parameter_privilege(name, 'SET') THEN 0 ELSE 2.5 END, name, NULL
-			FROM pg_catalog.pg_settings WHERE $3 AND source = 'session' AND setting <> reset_val
+			FROM pg_catalog.pg_settings WHERE ` + resetsOthers + ` AND source = 'session' AND setting <> reset_val
 				AND NOT ` + isTransactionSetting + " AND NOT " + isBackendSetting + ` AND name NOT IN (SELECT name FROM given)
 		ORDER BY 1 OFFSET 0) ordered
 	WHERE CASE WHEN pg_catalog.current_setting(name, true) = value THEN false
 		WHEN value = '' AND pg_catalog.strpos(name, '.') > 0 AND 'NO_SHOW_ALL' <> ALL(pg_catalog.pg_settings_get_flags(name))
 			THEN pg_catalog.set_config(name, NULL, $2) IS NULL
 		ELSE pg_catalog.set_config(name, value, $2) IS NULL END`
+}
 
 // setting is a value that the server has reported.
 type setting struct {
