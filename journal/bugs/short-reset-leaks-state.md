@@ -9,6 +9,8 @@
 - **Fix:** Each change of owner is a full reset. It discards the plans after a statement that can reach an immutable
   function which reads a setting, the role or a table, and after any change of definitions in a database with such a
   function. The same rule decides when to look for a `PREPARE` of dynamic SQL.
+- **Also:** A `DEALLOCATE ALL` in dynamic SQL ended the next client's session. The probe now finds it, and pins the connection
+  (`TestDynamicDeallocateDoesNotEndAnotherSession`).
 - **Cost:** See [the design](../proxy-session-state.md).
 - **Test:** `TestStatementsRunWithTheirSessionsState` (`lastval`), `TestCachedPlanHasNoValueOfAnotherSession`, and the cases
   of `TestRoutingRules` in which a connection changes owners.

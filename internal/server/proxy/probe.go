@@ -18,6 +18,8 @@ const probeRows = "TABLE setting_rows UNION ALL " + temporaryRows + `
 		OR EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE from_sql)
 		OR EXISTS (SELECT FROM pg_catalog.pg_depend WHERE refobjid = pg_catalog.pg_my_temp_schema()
 			AND refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass)
+	UNION ALL SELECT ';', '', '' WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE name = '` +
+	beginStatementName + `')
 	UNION ALL SELECT '8', channel, '' FROM pg_catalog.pg_listening_channels() channel
 	UNION ALL SELECT '9', '', ''
 		WHERE EXISTS (SELECT FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid())`
@@ -121,6 +123,11 @@ func (s *session) finishProbe() {
 	if server.probeFailure != nil {
 		server.needsProbe, server.hasSessionLock, server.hasProbeStatement = true, true, false
 		return
+	}
+	if last := len(rows) - 1; rows[last].kind == missingStatement {
+		// After a DEALLOCATE ALL in dynamic SQL, the statements that other sessions share are gone too.
+		rows, server.isPinnedForLife = rows[:last], server.isPinnedForLife || server.hasResetStatements
+		server.hasResetStatements = false
 	}
 	settings, others := s.splitState(rows)
 	server.isPinned, server.hasSessionLock = len(others) > 0, len(listNames(others, advisoryLock)) > 0

@@ -32,3 +32,12 @@ func TestCancelWaitsForTheReset(t *testing.T) {
 		}
 	})
 }
+
+func TestDynamicDeallocateDoesNotEndAnotherSession(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.connect("application_name=first"), f.connect()
+	f.exec(f.connectDirectly(), "CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END'")
+	f.exec(first, "SELECT run('DEALLOCATE ALL')", "SELECT 1")
+	f.requireNoError(first.Close(f.ctx))
+	f.requireValue(second, "SELECT 1", "1")
+}

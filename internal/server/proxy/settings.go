@@ -27,6 +27,8 @@ const (
 	advisoryLock
 	// temporaryRelation has the name of a table of the group.
 	temporaryRelation
+	// missingStatement means that the backend lacks the statements of the reset.
+	missingStatement
 )
 
 // isBackendSetting is true for a row of pg_settings that is backendState: a replay could fail, the timeout needs a
