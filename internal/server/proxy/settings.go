@@ -16,8 +16,8 @@ const (
 	customSetting
 	authorizationSetting
 	roleSetting
-	// privilegedSetting is one that the current role may set, and the login's role may not.
-	privilegedSetting
+	// This kind is for a setting that the current role may set, and the login's role may not.
+	_
 	// The remaining kinds are not replayed. A role without the privilege has got a boundSetting from a SECURITY DEFINER
 	// function.
 	boundSetting

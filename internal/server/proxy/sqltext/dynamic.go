@@ -36,7 +36,7 @@ func hidesCommand(literal string, l lexer) bool {
 		return false
 	}
 	for !unquotedPlaceholder.MatchString(literal) {
-		if !l.readToken().isSymbol("|") || !l.readToken().isSymbol("|") {
+		if first, second := l.readToken(), l.readToken(); !first.isSymbol("|") || !second.isSymbol("|") {
 			return false
 		}
 		operand := l.readToken()
