@@ -130,6 +130,31 @@ func TestDDLChangesEveryWriteSideOrNone(t *testing.T) {
 		reader.run("COMMIT")
 		client.requireResult(result, "ALTER TABLE")
 	})
+	runCase("a session that a migration needs does not wait for it", func(client, other sqlClient) {
+		other.run("BEGIN", "SELECT pg_advisory_xact_lock(7)")
+		client.run("BEGIN", "ALTER TABLE shipments ALTER weight SET DEFAULT 1")
+		locked := client.start("SELECT pg_advisory_xact_lock(7), 1")
+		other.run("UPDATE shipments SET weight = 1 WHERE account_id = {b} => 40P01", "ROLLBACK")
+		client.requireResult(locked, " 1")
+		client.run("ROLLBACK")
+
+		// The test requests the lock of the migration's ALTER TABLE itself, because that has a short timeout.
+		migrator := c.connectClient(client, c.shards.GetURL("shards_1"))
+		other.run("BEGIN", "SELECT pg_advisory_xact_lock(7)")
+		c.runCommand("pause", "total")
+		defer c.runCommand("resume", "total")
+		client.run("UPDATE accounts SET balance = 1 WHERE id = {b}", "BEGIN", "UPDATE shipments SET weight = weight WHERE account_id = {a}")
+		locked = client.start("SELECT pg_advisory_xact_lock(7), 1")
+		altered := migrator.start("BEGIN; LOCK shard_1.shipments; COMMIT")
+		other.run("SELECT count(*) FROM shipments => 40P01", "ROLLBACK")
+		client.requireResult(locked, " 1")
+		client.run("ROLLBACK")
+		migrator.requireResult(altered, "COMMIT")
+	})
+	runCase("a change that a function hides does not commit beside a shard's write", func(client, _ sqlClient) {
+		const write = "UPDATE accounts SET balance = 2 WHERE id = {a}"
+		client.run("BEGIN", "SELECT grant_read()", write+" => TS005", "ROLLBACK", write+"; SELECT grant_read() => TS005")
+	})
 	runCase("a type of migrate has the source's OID at once", func(client, _ sqlClient) {
 		client.run("SELECT id FROM shipments WHERE account_id = {a}")
 		c.runMigration("CREATE TYPE state AS ENUM ('open'); ALTER TABLE labels ADD state state DEFAULT 'open'")
@@ -138,6 +163,12 @@ func TestDDLChangesEveryWriteSideOrNone(t *testing.T) {
 			client.Fatal(result.Err)
 		}
 		client.run(fmt.Sprint("SELECT 'state'::regtype::oid => ", result.FieldDescriptions[0].DataTypeOID))
+	})
+	runCase("DDL follows a write in its transaction once the source is the write side", func(client, _ sqlClient) {
+		c.runHandoff("rollback")
+		client.run("BEGIN", "UPDATE labels SET code = 'y'", "ALTER TABLE labels ALTER code SET NOT NULL", "COMMIT => COMMIT")
+		c.runCommand("verify")
+		c.runHandoff("cutover", "--relax-constraints", "--accept-unsupported-queries")
 	})
 	runCase("a splitter completes the migration of a proxy that has died", func(client, _ sqlClient) {
 		source := c.connectClient(client, c.source.GetURL("source"))

@@ -3,7 +3,9 @@ package proxy
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
@@ -11,31 +13,48 @@ import (
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
-// A change of columns stops the streams until the migration has locked and altered each shard's tables. A transaction
-// that holds one of those tables and waits for a stream would so wait for itself, in a cycle that no server sees.
+// A migration stops the streams, or pauses the write sides, until it has its locks. A session that holds one of those
+// locks, or another for which their holder waits, would so wait for itself, in a cycle that no server sees.
 
-// blockerPollInterval lets such a transaction end within the migration's lock_timeout of 200 ms.
-const blockerPollInterval = 50 * time.Millisecond
+const (
+	// blockerPollInterval lets a transaction on a shard end within the migration's lock_timeout of 200 ms.
+	blockerPollInterval = 50 * time.Millisecond
+	// cyclePollInterval is for the longer cycles, which cost a query on each database.
+	cyclePollInterval = time.Second
+	// pauseMessage is part of the error of a side check during a pause. See fence.sql.
+	pauseMessage = "is paused for a migration"
+)
 
 var errBlocksMigration = statementError{pgwire.NewError(errDeadlock.Code,
-	"deadlock detected: the statement waits for a stream, which waits for a migration that needs the transaction's locks")}
+	"deadlock detected: the statement waits for a migration that needs the transaction's locks")}
 
-// watchMigration interrupts the session's wait, like a cancel request, once a migration waits for one of its backends on
-// a shard. The caller holds the mutex, also when it calls stop, which reports whether that has happened.
-func (s *session) watchMigration() (stop func() (isBlocking bool)) {
-	var backends []Backend
+// listLockingBackends returns the session's backends that may hold a lock.
+func (s *session) listLockingBackends() (backends []Backend) {
 	for _, server := range append([]*serverConnection{s.server}, s.routing.parked...) {
-		if server != nil && !server.database.isSource() && !server.isIdle() {
+		if server != nil && (!server.isIdle() || server.hasSessionLock) {
 			backends = append(backends, server.getBackend())
 		}
 	}
+	return backends
+}
+
+// watchMigration interrupts the session's wait for a stream, like a cancel request, once a migration waits for one of its
+// backends. The caller holds the mutex, also when it calls stop, which reports whether that has happened.
+func (s *session) watchMigration() (stop func() (isBlocking bool)) {
+	backends := s.listLockingBackends()
 	if len(backends) == 0 {
 		return func() bool { return false }
 	}
 	ctx, cancel := context.WithCancel(s.proxy.lifetime)
 	var isBlocking bool
 	go func() {
-		for wait.Sleep(ctx, blockerPollInterval) && !slices.ContainsFunc(backends, s.proxy.blocksMigration) {
+		for lastSearch := time.Now(); wait.Sleep(ctx, blockerPollInterval) && !slices.ContainsFunc(backends, s.proxy.blocksMigration); {
+			if time.Since(lastSearch) > cyclePollInterval {
+				if s.proxy.blocksDDL(backends) || s.proxy.blocksMigrationIndirectly(ctx, backends) {
+					break
+				}
+				lastSearch = time.Now()
+			}
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -51,10 +70,53 @@ func (s *session) watchMigration() (stop func() (isBlocking bool)) {
 	}
 }
 
-// blocksMigration is false after an error. The wait then still ends at its timeout.
+// blocksMigration is for a backend on a shard. Like the next two it is false after an error, and the wait then still
+// ends at its timeout.
 func (p *Proxy) blocksMigration(backend Backend) bool {
-	blockers, _ := p.databases[backend.Database].catalog.ListMigrationBlockers()
+	d := p.databases[backend.Database]
+	if d.isSource() {
+		return false
+	}
+	blockers, _ := d.catalog.ListMigrationBlockers()
 	return slices.Contains(blockers, backend.ProcessID)
+}
+
+// blocksDDL reports whether DDL on the source's tables waits for one of backends.
+func (p *Proxy) blocksDDL(backends []Backend) bool {
+	index := slices.IndexFunc(backends, func(backend Backend) bool { return p.databases[backend.Database].isSource() })
+	if index < 0 {
+		return false
+	}
+	blockers, _ := p.source.ListDDLBlockers()
+	return slices.Contains(blockers, backends[index].ProcessID)
+}
+
+// blocksMigrationIndirectly reports whether a migration waits on a shard for a session that waits for one of backends.
+func (p *Proxy) blocksMigrationIndirectly(ctx context.Context, backends []Backend) bool {
+	// The virtual backend is greater than every other, and so is the victim of any cycle.
+	own := SessionWait{Running: Backend{Database: math.MaxInt}, Idle: backends}
+	for _, d := range p.databases[1:] {
+		blockers, _ := d.catalog.ListMigrationBlockers()
+		for _, processID := range blockers {
+			own.Blockers = append(own.Blockers, Backend{d.index, processID})
+		}
+	}
+	return len(own.Blockers) > 0 && p.readWaitGraph(ctx, own).isVictim(own.Running)
+}
+
+// detectPauseDeadlock returns errBlocksMigration if the DDL that has paused a statement's shard waits for the session.
+func (s *session) detectPauseDeadlock(held *hold, cause error) error {
+	backends := s.listLockingBackends()
+	if len(backends) == 0 || time.Since(held.lastSearch) < cyclePollInterval || !strings.Contains(cause.Error(), pauseMessage) {
+		return nil
+	}
+	held.lastSearch = time.Now()
+	return s.runUnlocked(func() error {
+		if s.proxy.blocksDDL(backends) {
+			return errBlocksMigration
+		}
+		return nil
+	})
 }
 
 // awaitAllShards precedes queryAllShards and queryAllShardsAsProxy. It is awaitTotal, unless the transaction blocks a

@@ -131,8 +131,8 @@ func (p *Proxy) detectDeadlocks(ctx context.Context) {
 }
 
 // readWaitGraph leaves out the servers and proxies that do not answer, which can only hide a cycle.
-func (p *Proxy) readWaitGraph(ctx context.Context) *waitGraph {
-	graph := newWaitGraph(slices.Concat(p.ListWaits(), p.options.ListPeerWaits(ctx)))
+func (p *Proxy) readWaitGraph(ctx context.Context, otherWaits ...SessionWait) *waitGraph {
+	graph := newWaitGraph(slices.Concat(p.ListWaits(), p.options.ListPeerWaits(ctx), otherWaits))
 	for _, d := range p.databases {
 		if !graph.usesDatabase(d.index) {
 			continue

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/migrate"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
@@ -36,6 +37,8 @@ type clientMigration struct {
 	// hasChangedGroup means that the source's tables may differ from the shards'. mayHaveChangedGroup means that a
 	// statement has run since the catalog has last shown that they do not.
 	hasChangedGroup, mayHaveChangedGroup bool
+	// mayHaveCommitted means that a statement has run that can commit by itself, as a procedure can.
+	mayHaveCommitted bool
 }
 
 // close ends m, which may be nil. It does not block.
@@ -141,13 +144,16 @@ func (s *session) tryMigration(found *subject) (isSent bool, err error) {
 	if s.isGroupDDL(found) {
 		return true, s.runDDL(found)
 	}
-	isRead := found.plan.Has(route.ReadsShard) && !found.plan.Has(changesShard) && s.routing.ownership.IsDivided
-	if m := transaction.migration; isRead && m != nil && m.mayHaveChangedGroup && !m.hasChangedGroup {
+	usesShards := found.plan.Has(route.ReadsShard) && s.routing.ownership.IsDivided
+	if m := transaction.migration; usesShards && m != nil && m.mayHaveChangedGroup && !m.hasChangedGroup {
 		effect, err := s.readEffect()
 		if err != nil {
 			return false, err
 		}
 		if m.hasChangedGroup, m.mayHaveChangedGroup = effect.ChangesTables || effect.ChangesObjects, false; m.hasChangedGroup {
+			if s.newDecider().isBoundToShard() {
+				return false, route.ErrTwoSides
+			}
 			transaction.bindAfterWrite(s.proxy.sourceSide)
 		}
 	}
@@ -159,7 +165,7 @@ func (s *session) tryMigration(found *subject) (isSent bool, err error) {
 		}
 		transaction.migration.mayHaveChangedGroup = transaction.migration.mayHaveChangedGroup || mayChange
 	}
-	if m := transaction.migration; !isRead || m == nil || !m.hasChangedGroup {
+	if m := transaction.migration; !usesShards || found.plan.Has(changesShard) || m == nil || !m.hasChangedGroup {
 		return false, nil
 	}
 	return true, s.readAfterDDL(found)
@@ -170,8 +176,9 @@ func (s *session) beginMigration(found *subject) error {
 	if transaction.migration != nil {
 		return nil
 	}
+	command, _ := getCommand(found.text)
 	maxAge := definitionMaxAge
-	if command, _ := getCommand(found.text); slices.Contains([]string{"do", "lock", "truncate"}, command) ||
+	if slices.Contains([]string{"do", "lock", "truncate"}, command) ||
 		found.text != nil && s.getEffects(found.text, nil).Flags&sqltext.MayRunDDL != 0 {
 		maxAge = 0
 	}
@@ -181,7 +188,8 @@ func (s *session) beginMigration(found *subject) error {
 		return ctx.Err()
 	})
 	if err == nil {
-		transaction.migration = &clientMigration{ClientTransaction: begun}
+		canCommit := command == "do" || command == "call" || found.text != nil && hasAnyName(found.text, "concurrently")
+		transaction.migration = &clientMigration{ClientTransaction: begun, mayHaveCommitted: canCommit && !transaction.isExplicit}
 	}
 	return err
 }
@@ -192,7 +200,7 @@ func (s *session) readAfterDDL(found *subject) error {
 		return route.ErrSystemColumn
 	}
 	m := s.routing.transaction.migration
-	if err := s.runInterruptibly(func(ctx context.Context) error { return m.PauseWrites(ctx, true) }); err != nil {
+	if err := s.runInterruptibly(func(ctx context.Context) error { return m.PauseWrites(ctx) }); err != nil {
 		return s.convertMigrationError(err)
 	}
 	return s.sendUnit(found, destination{side: s.proxy.sourceSide, binds: true})
@@ -222,7 +230,9 @@ func (s *session) runDDL(found *subject) error {
 	}
 	m := transaction.migration
 	// VALIDATE CONSTRAINT has to see the corrections of the rows. The write sides enforce the constraint already.
-	awaitsTotal := s.routing.ownership.IsDivided && hasAnyName(found.text, "validate") && !m.hasChangedGroup
+	// A snapshot also serves the later reads.
+	awaitsTotal := s.routing.ownership.IsDivided && !m.hasChangedGroup &&
+		(hasAnyName(found.text, "validate") || s.hasSnapshotIsolation() && transaction.bound == nil)
 	m.hasChangedGroup = true
 	chosen := destination{side: s.proxy.sourceSide, binds: true, awaitsTotal: awaitsTotal}
 	if !transaction.isExplicit || !u.has(executeStep) {
@@ -256,13 +266,34 @@ func (s *session) prepareWriteSides(found *subject) error {
 		return err
 	}
 	m := transaction.migration
+	var ownProcessID uint32
+	if server := s.findConnection(s.isPart); server != nil {
+		ownProcessID = server.getBackend().ProcessID
+	}
+	if transaction.bound != nil && !m.hasChangedGroup {
+		if _, err := s.runQuery(destination{side: s.proxy.sourceSide}, s.proxy.buildDeferredChecks()); err != nil {
+			return err
+		}
+	}
 	err := s.runInterruptibly(func(ctx context.Context) error {
 		if err := m.PrepareTableLock(ctx, s.proxy.options.Migrator.AwaitNoCommand); err != nil || !mayNeedRows {
 			return err
 		}
-		return migrate.IgnoreStaleRows(m.PauseWrites(ctx, false))
+		return m.PauseBeforeLock(ctx, ownProcessID)
 	})
 	return s.convertMigrationError(err)
+}
+
+// buildDeferredChecks returns a statement that runs the pending events of tablesplit's deferred triggers, which would make
+// ALTER TABLE fail after a write of the table. An event that fails stays pending, for a later statement to satisfy.
+func (p *Proxy) buildDeferredChecks() string {
+	return "DO " + pgtable.QuoteLiteral(`DECLARE name text; BEGIN
+		FOR name IN SELECT DISTINCT format('%I.%I', nspname, conname) FROM pg_constraint JOIN pg_namespace n ON n.oid = connamespace
+			WHERE contype = 't' AND conname ~ '^(tablesplit_same_shard_key|~correct_shard_key)' AND nspname = `+
+		pgtable.QuoteLiteral(p.options.Group.Schema)+`
+		LOOP BEGIN
+			EXECUTE format('SET CONSTRAINTS %1$s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', name);
+		EXCEPTION WHEN OTHERS THEN END; END LOOP; END`)
 }
 
 // leaveShards precedes a wait for the transactions that use the shards' tables.

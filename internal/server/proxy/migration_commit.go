@@ -26,12 +26,17 @@ var errUncheckedCommit = &route.Refusal{
 // readEffect returns what the transaction has changed on the source.
 func (s *session) readEffect() (migrate.Effect, error) {
 	transaction := &s.routing.transaction
-	if transaction.bound != s.proxy.sourceSide && transaction.undetermined != s.proxy.sourceSide {
+	if s.findConnection(func(server *serverConnection) bool { return s.isPart(server) && server.database.isSource() }) == nil {
 		return migrate.Effect{}, nil
 	}
-	effect, err := transaction.migration.ReadEffect(s.proxy.lifetime, func(query string, arguments ...string) ([]string, error) {
+	m, current := transaction.migration, s.getCurrentSide()
+	effect, err := m.ReadEffect(s.proxy.lifetime, m.mayHaveCommitted, func(query string, arguments ...string) ([]string, error) {
 		return s.runQuery(destination{side: s.proxy.sourceSide}, query, arguments...)
 	})
+	if err == nil && !current.isSource() && effect.IsEmpty() {
+		// A Sync commits on the session's server connection.
+		_, err = s.runQuery(destination{side: current}, "")
+	}
 	return effect, s.convertMigrationError(err)
 }
 
@@ -61,20 +66,25 @@ func (s *session) commitMigration(canCommit bool) error {
 		err = s.convertMigrationError(s.runInterruptibly(func(ctx context.Context) error { return m.CheckRoles(ctx, effect) }))
 	}
 	switch {
-	case err != nil || !effect.ChangesTables && !effect.ChangesObjects:
+	case err != nil || effect.IsEmpty():
 		return err
+	case s.newDecider().isBoundToShard():
+		return route.ErrTwoSides
+	case !effect.ChangesTables && !effect.ChangesObjects:
+		return nil
 	case !canCommit:
 		return errUncheckedCommit
 	}
 	if err := s.leaveShards(); err != nil {
 		return err
 	}
-	if err := s.checkAndCommit(effect); err != nil {
+	if err = s.checkAndCommit(effect); err == nil {
+		err = s.runInterruptiblyUntil(s.proxy.lifetime, func(ctx context.Context) error {
+			return m.AwaitWriteSides(ctx, s.proxy.options.Migrator.Migrate)
+		})
+	} else if !effect.IsCommitted {
 		return err
 	}
-	err = s.runInterruptiblyUntil(s.proxy.lifetime, func(ctx context.Context) error {
-		return m.AwaitWriteSides(ctx, s.proxy.options.Migrator.Migrate)
-	})
 	s.proxy.RecordCatalogChange()
 	if err != nil {
 		// Neither a success nor an error would be the truth, so the session ends as if the server were lost during the commit.

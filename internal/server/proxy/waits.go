@@ -28,13 +28,15 @@ const (
 type hold struct {
 	deadline time.Time
 	backoff  wait.Backoff
+	// lastSearch belongs to detectPauseDeadlock.
+	lastSearch time.Time
 }
 
 // awaitRetry returns when a statement that has failed with cause should be routed again.
 func (s *session) awaitRetry(held *hold, cause error) error {
 	limits := s.proxy.options.Limits
 	if held.deadline.IsZero() {
-		*held = hold{time.Now().Add(limits.WaitTimeout), wait.Backoff{MinDelay: minRetryDelay, MaxDelay: maxRetryDelay}}
+		*held = hold{time.Now().Add(limits.WaitTimeout), wait.Backoff{MinDelay: minRetryDelay, MaxDelay: maxRetryDelay}, time.Now()}
 		s.proxy.metrics.heldStatementCount.Add(1)
 		if s.proxy.heldCount.Add(1) > int64(limits.MaxWaitingClients) {
 			return statementError{pgwire.NewError(pgwire.TooManyConnections,
@@ -46,6 +48,9 @@ func (s *session) awaitRetry(held *hold, cause error) error {
 			"no write side took the statement within the proxy's wait_timeout of %s: %v", limits.WaitTimeout, cause)}
 	}
 	if err := s.leaveUnneededServer(); err != nil {
+		return err
+	}
+	if err := s.detectPauseDeadlock(held, cause); err != nil {
 		return err
 	}
 	if !s.hasOwnershipChanged() {

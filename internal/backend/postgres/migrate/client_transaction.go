@@ -52,6 +52,8 @@ func (m Migrator) BeginClientTransaction(ctx context.Context, maxAge time.Durati
 type Effect struct {
 	// ChangesTables and ChangesObjects are for the two results of digest_definition().
 	ChangesTables, ChangesObjects bool
+	// IsCommitted means that a rollback would not undo those changes.
+	IsCommitted bool
 	// lostRights has the entries of roleRights that the transaction has taken from a role.
 	lostRights []string
 }
@@ -64,26 +66,47 @@ func (e Effect) IsEmpty() bool {
 // QueryFunc runs a query with text parameters in the client's transaction, and returns the values of its rows as text.
 type QueryFunc = func(query string, arguments ...string) ([]string, error)
 
-// ReadEffect costs one cheap query unless the session has recently written to a catalog.
-func (t *ClientTransaction) ReadEffect(ctx context.Context, query QueryFunc) (effect Effect, err error) {
+// ReadEffect costs one cheap query unless the session has recently written to a catalog. mayHaveCommitted means that a
+// statement may have committed changes by itself.
+func (t *ClientTransaction) ReadEffect(ctx context.Context, mayHaveCommitted bool, query QueryFunc) (effect Effect, err error) {
 	if values, err := query(catalogWritesQuery); err != nil || len(values) == 0 {
 		return effect, err
 	}
-	before := t.before
-	if before == nil {
-		// Another session sees the catalog without this transaction's changes, and the digests need no lock.
-		if before, err = t.readDigests(ctx, hex.EncodeToString([]byte("[]"))); err != nil {
-			return effect, meta.IgnoreNotInstalled(err)
-		}
+	usedObjects := hex.EncodeToString([]byte("[]"))
+	if t.before != nil {
+		usedObjects = t.before.usedObjects
 	}
-	values, err := query(t.cluster.Total.Expand(digestQuery), before.usedObjects)
+	values, err := query(t.cluster.Total.Expand(digestQuery), usedObjects)
 	if err != nil {
 		return effect, err
 	}
-	effect.ChangesTables, effect.ChangesObjects = values[0] != before.tableDigest, values[1] != before.objectDigest
-	if effect.lostRights, err = listLostRights(before.roleRights, values[2]); err == nil && t.before == nil && !effect.IsEmpty() {
-		err = failure.New(failure.Unavailable, "the definition from before the transaction is unknown: %v", t.beforeErr)
+	own := &definition{tableDigest: values[0], objectDigest: values[1], roleRights: values[2]}
+	if t.before != nil {
+		if effect, err = compareDigests(t.before, own); err != nil || effect.IsEmpty() {
+			return effect, err
+		}
 	}
+	// Other transactions may have made the changes. Another session sees those, and not this one's.
+	committed, err := t.readDigests(ctx, usedObjects)
+	if err != nil {
+		return Effect{}, meta.IgnoreNotInstalled(err)
+	}
+	uncommitted, err := compareDigests(committed, own)
+	switch {
+	case err != nil:
+		return effect, err
+	case uncommitted.IsEmpty() && mayHaveCommitted:
+		effect.IsCommitted = true
+		return effect, nil
+	case t.before == nil && !uncommitted.IsEmpty():
+		return effect, failure.New(failure.Unavailable, "the definition from before the transaction is unknown: %v", t.beforeErr)
+	}
+	return uncommitted, nil
+}
+
+func compareDigests(before, after *definition) (effect Effect, err error) {
+	effect.ChangesTables, effect.ChangesObjects = after.tableDigest != before.tableDigest, after.objectDigest != before.objectDigest
+	effect.lostRights, err = listLostRights(before.roleRights, after.roleRights)
 	return effect, err
 }
 
@@ -96,36 +119,44 @@ func (t *ClientTransaction) PrepareTableLock(ctx context.Context, awaitNoCommand
 	if err := awaitNoCommand(ctx); err != nil {
 		return err
 	}
-	sides, err := t.listWriteSides(ctx)
-	if err == nil {
-		err = requireNoLockHolder(ctx, listStores(sides), conn.LockRetryTimeout)
+	var err error
+	if t.writeSides, err = t.listWriteSides(ctx); err == nil {
+		err = requireNoLockHolder(ctx, listStores(t.writeSides), conn.LockRetryTimeout)
 	}
 	t.isLockPrepared = err == nil
 	return err
 }
 
-// IgnoreStaleRows returns err unless it is ErrStaleRows.
-func IgnoreStaleRows(err error) error {
-	if errors.Is(err, ErrStaleRows) {
+// PauseBeforeLock follows PrepareTableLock if the transaction may come to depend on the rows. ownProcessID is its backend
+// on the source, or 0. Without a pause the transaction continues, and fails only if it does.
+func (t *ClientTransaction) PauseBeforeLock(ctx context.Context, ownProcessID uint32) error {
+	if t.pause != nil || t.pauseErr != nil || len(t.writeSides) == 0 {
 		return nil
 	}
-	return err
+	// The application must not stay paused while the statement waits for a report on the total table.
+	holders, err := waitForOtherLockHolders(ctx, []*meta.Store{t.cluster.Total}, catchUpTimeout, ownProcessID)
+	if err != nil || len(holders) > 0 {
+		return err
+	}
+	if err := t.pauseAfterCatchUp(ctx, catchUpTimeout); !errors.Is(err, ErrStaleRows) {
+		return err
+	}
+	return nil
 }
 
 // PauseWrites returns nil once the total table has every row of the write sides, which then take no write until Close or
-// their alteration. With ErrStaleRows the transaction may continue, unless it depends on the rows. holdsLocks means that
-// its own locks may stop the streams.
-func (t *ClientTransaction) PauseWrites(ctx context.Context, holdsLocks bool) error {
+// their alteration. The transaction's own locks may stop the streams, so it soon returns ErrStaleRows.
+func (t *ClientTransaction) PauseWrites(ctx context.Context) error {
+	return t.pauseAfterCatchUp(ctx, pausedCatchUpTimeout)
+}
+
+func (t *ClientTransaction) pauseAfterCatchUp(ctx context.Context, timeout time.Duration) error {
 	if t.pause != nil || t.pauseErr != nil {
 		return t.pauseErr
 	}
 	sides, err := t.listWriteSides(ctx)
 	if err != nil || len(sides) == 0 {
 		return err
-	}
-	timeout := catchUpTimeout
-	if holdsLocks {
-		timeout = pausedCatchUpTimeout
 	}
 	if err = t.catchUpTotal(ctx, timeout); err == nil {
 		t.pause, err = t.pauseWrites(ctx, listStores(sides))
@@ -190,7 +221,7 @@ func (t *ClientTransaction) PrepareCommit(ctx context.Context) error {
 		return err
 	}
 	if t.plan.needsPause {
-		if err := t.PauseWrites(ctx, true); err != nil {
+		if err := t.PauseWrites(ctx); err != nil {
 			return err
 		}
 	} else {

@@ -32,11 +32,11 @@ func (h *lockHolder) Error() string {
 }
 
 // lockHoldersQuery selects the holders of the tables $1, among the virtual transactions $2 unless that is NULL.
-// It leaves out the lock of a vacuum, which ALTER TABLE cancels if it is automatic.
+// It leaves out process $3, and the lock of a vacuum, which ALTER TABLE cancels if it is automatic.
 const lockHoldersQuery = `SELECT array_agg(virtualtransaction), coalesce(min(pid), 0) FROM pg_locks
 	WHERE relation IN (SELECT to_regclass(name) FROM unnest($1::text[]) name)
 		AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-		AND granted AND mode <> 'ShareUpdateExclusiveLock' AND (virtualtransaction = ANY($2)) IS NOT FALSE`
+		AND granted AND mode <> 'ShareUpdateExclusiveLock' AND (virtualtransaction = ANY($2)) IS NOT FALSE AND pid IS DISTINCT FROM $3`
 
 // requireNoLockHolder returns Unavailable if waitForLockHolders finds one.
 func requireNoLockHolder(ctx context.Context, stores []*meta.Store, timeout time.Duration) error {
@@ -50,13 +50,17 @@ func requireNoLockHolder(ctx context.Context, stores []*meta.Store, timeout time
 // waitForLockHolders waits until the transactions that now hold the tables of stores have ended.
 // It returns one that has outlasted timeout for each store that has any.
 func waitForLockHolders(ctx context.Context, stores []*meta.Store, timeout time.Duration) ([]*lockHolder, error) {
+	return waitForOtherLockHolders(ctx, stores, timeout, 0)
+}
+
+func waitForOtherLockHolders(ctx context.Context, stores []*meta.Store, timeout time.Duration, ownProcessID uint32) ([]*lockHolder, error) {
 	const pollInterval = 50 * time.Millisecond
 	holders, deadline := make([]*lockHolder, len(stores)), time.Now().Add(timeout)
 	err := meta.ForEachStore(stores, func(i int, s *meta.Store) error {
 		var transactions []string
 		for holder := (&lockHolder{store: s}); ; {
 			err := s.Pools.Connect(ctx, s.Pools.Sink, func(connection *pgx.Conn) error {
-				return connection.QueryRow(ctx, lockHoldersQuery, s.ListTableNames(), transactions).
+				return connection.QueryRow(ctx, lockHoldersQuery, s.ListTableNames(), transactions, ownProcessID).
 					Scan(&transactions, &holder.processID)
 			})
 			if err != nil || len(transactions) == 0 {
