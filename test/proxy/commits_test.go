@@ -74,8 +74,8 @@ var comparedScripts = map[string][]messages{
 		"PREPARE total AS SELECT sum(balance) FROM balances; EXECUTE total; DEALLOCATE total"),
 	"a statement keeps its comment": encodeQueries(
 		"BEGIN; /* tablesplit.shard_key='{b}' */ UPDATE accounts SET balance = 9 WHERE id + 0 = {b}; COMMIT"),
-	"a trigger runs once for a statement by id": encodeQueries("DELETE FROM events WHERE id = {a}", "DELETE FROM events WHERE id = {b}",
-		"UPDATE events SET amount = 1 WHERE id = {a}", "UPDATE events SET amount = 1 WHERE id = {b} AND amount < 0"),
+	"a trigger runs once for a statement by id": encodeQueries("SELECT FROM events WHERE id = {a}", "DELETE FROM events WHERE id = {a}",
+		"SELECT FROM events WHERE id = {b}", "UPDATE events SET amount = 1 WHERE id = {b} AND amount < 0"),
 	"EXPLAIN ANALYZE EXECUTE writes": encodeQueries("PREPARE weigh (int8) AS UPDATE shipments SET weight = 44 WHERE id = $1", readBalance,
 		"EXPLAIN (ANALYZE, COSTS off, TIMING off, SUMMARY off, BUFFERS off) EXECUTE weigh({b}) -- unequal"),
 	"a named portal finds no row": {
@@ -107,9 +107,9 @@ var comparedScripts = map[string][]messages{
 	"a transaction id is no write": encodeQueries("BEGIN", "SELECT count(nextval('tickets')) FROM generate_series(1, 40)",
 		addToBalance, "SELECT txid_current() > 0", "COMMIT"),
 	"a ROLLBACK TO unbinds the transaction": encodeQueries("BEGIN", "SELECT FROM pg_advisory_xact_lock(1)", "SAVEPOINT point",
-		"UPDATE accounts SET balance = 3 WHERE id = {source}", "ROLLBACK TO point", addToBalance, "COMMIT"),
-	"a write of no row follows a ROLLBACK TO": encodeQueries("BEGIN", "SAVEPOINT point", addToBalance, "ROLLBACK TO point", readBalance,
-		"UPDATE shipments SET weight = 0 WHERE id = 999", "UPDATE accounts SET balance = 4 WHERE id = {b}", "COMMIT"),
+		"UPDATE notes SET amount = 3", "ROLLBACK TO point", "SELECT count(*) FROM notes", addToBalance, "COMMIT"),
+	"a lock of no row follows a ROLLBACK TO": encodeQueries("BEGIN", "SAVEPOINT point", addToBalance, "ROLLBACK TO point", readBalance,
+		"SELECT FROM shipments WHERE id = 999 FOR SHARE", "UPDATE accounts SET balance = 4 WHERE id = {b}", "COMMIT"),
 	"a failed savepoint's characteristics are not chained": encodeQueries("BEGIN", "SAVEPOINT point", "SET TRANSACTION READ ONLY",
 		"SELECT 1 / 0", "COMMIT AND CHAIN", addToBalance),
 	"SET CONSTRAINTS reaches the sides that have them": encodeQueries("BEGIN", "SET CONSTRAINTS topic_parent DEFERRED", readBalance,
@@ -141,6 +141,9 @@ func TestCommitsApplyEveryEffectOnce(t *testing.T) {
 		})
 	}
 	cutOver := []string{"cutover", "--relax-constraints", "--accept-unsupported-queries", "--shards", "0,1,2"}
+	runCase("a procedure that meets a fence does not repeat its commits", func(client, _ sqlClient) {
+		client.run("CALL add_twice({a}, true) => TS005", readBalance+" => 1", "UPDATE accounts SET balance = 0 WHERE id = {a}")
+	})
 	runCase("the first cutover does not pass a row lock", func(holder, _ sqlClient) {
 		holder.run("BEGIN", readBalance+" FOR UPDATE")
 		if _, err := c.tryCommand(cutOver...); err == nil {
@@ -209,6 +212,10 @@ func TestCommitsApplyEveryEffectOnce(t *testing.T) {
 		}
 	})
 	runCase("a write that meets a handoff drops no notification", c.testNotificationsDuringHandoff)
+	c.runHandoff("rollback")
+	runCase("a procedure commits each of its transactions once", func(client, _ sqlClient) {
+		client.run("UPDATE accounts SET balance = 0 WHERE id = {a}", "CALL add_twice({a}, false)", readBalance+" => 2")
+	})
 }
 
 // compareScript ignores the rows of a statement that ends in "unequal".

@@ -100,7 +100,19 @@ func (s *session) tryStatement(subject *subject) (err error) {
 	if subject.side != nil {
 		return s.sendUnit(subject, destination{side: subject.side, binds: s.hasSnapshotIsolation()})
 	}
-	return s.sendUnit(subject, s.newDecider().chooseUndivided(plan))
+	chosen := s.newDecider().chooseUndivided(plan)
+	if s.mayCommitByItself(subject) {
+		// It cannot be sent again, nor share its transaction with a side check. The fence's triggers guard its writes.
+		chosen.shards, chosen.mayMeetFence = nil, false
+	}
+	return s.sendUnit(subject, chosen)
+}
+
+// mayCommitByItself is true for a procedure or a DO block that can end transactions.
+func (s *session) mayCommitByItself(found *subject) bool {
+	return !s.routing.transaction.isExplicit && found.text != nil &&
+		s.getEffects(found.text, found.arguments).Flags&sqltext.MayCommit != 0 &&
+		(found.text.Names[0] == "call" || found.text.Names[0] == "do")
 }
 
 // tryDivided applies while some shard is cut over.

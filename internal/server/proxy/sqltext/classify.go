@@ -69,6 +69,9 @@ func (c *classifier) readCode(text string, depth int) {
 		switch {
 		case current.isName():
 			c.statement.Names = c.addName(c.statement.Names, seenName{name: current.text})
+			if depth > 0 && (current.text == "commit" || current.text == "rollback") {
+				c.statement.Flags |= MayCommit
+			}
 			c.readName(previous, current.text, l, depth)
 			if depth == 0 && command.isWord("select") && current.isWord("into") {
 				// The table can be temporary by search_path.

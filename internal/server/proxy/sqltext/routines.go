@@ -7,7 +7,7 @@ import (
 
 // sessionFlags are the flags that a statement gets from the code that it runs.
 const sessionFlags = DefersCode | MayRunDDL | MayChangeSession | PinsSession | ReadsSequenceState | MayWrite | ChangesLiteralSettings |
-	RunsRoutine | implicitFlags
+	RunsRoutine | MayCommit | implicitFlags
 
 // implicitFlags are the flags that each statement on tables gets from the definitions without a name.
 const implicitFlags = MayChangeSession | ChangesSettings | RunsDynamicCode | SetsUnlistedSetting | UsesUnlistedSetting |

@@ -57,6 +57,8 @@ const (
 	// RunsRoutine means that the text can reach a DO block, a procedure, a trigger, or a function that is volatile or
 	// opens a cursor. Those can have any effect on the transaction, whatever the statement's row count.
 	RunsRoutine
+	// MayCommit means that the text can reach a COMMIT or a ROLLBACK in a procedure or a DO block.
+	MayCommit
 )
 
 // DeferredFlags are the flags that an EXECUTE or a FETCH can have from its PREPARE or DECLARE.
