@@ -344,6 +344,10 @@ func (d *decoder) decodeMarker(ctx context.Context, content []byte) error {
 
 // addMarkerRecords leaves in d.requested the last change of each key that has no record in payload.
 func (d *decoder) addMarkerRecords(ctx context.Context, payload []byte, isDisplaced bool) (err error) {
+	// A group has no such table. The row API checks the constraints before its marker, so the key is unique again.
+	if d.bound.Table.HasDeferrableKey() {
+		d.requested = pgtable.ReduceChanges(d.requested)
+	}
 	// The last change to a key stands. It differs from the request if the user's triggers or the column types altered the row.
 	lastIndexes := make(map[string]int, len(d.requested))
 	for i, requested := range d.requested {
@@ -357,6 +361,10 @@ func (d *decoder) addMarkerRecords(ctx context.Context, payload []byte, isDispla
 		if record.IsRow() {
 			index, isChanged := lastIndexes[string(record.Key)]
 			delete(lastIndexes, string(record.Key))
+			// A trigger can give the key of a delete another row, which its tombstone lists only until that is collected.
+			if isChanged && record.Kind == change.RecordDelete {
+				d.keys.AddChange(d.requested[index])
+			}
 			record.Kind, record.Key, record.Value = change.RecordReceipt, nil, nil
 			if isChanged {
 				err = d.SetRow(ctx, &record, d.requested[index], 1)

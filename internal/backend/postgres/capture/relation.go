@@ -60,6 +60,12 @@ func (d *decoder) decodeRelation(ctx context.Context, message *pglogrepl.Relatio
 	if err := d.checkLoggedColumns(ctx, table, message); err != nil {
 		return err
 	}
+	// Under the default identity, the message itself shows that the following updates and deletes had a primary key.
+	if message.ReplicaIdentity != 'd' {
+		if err := tabledef.FollowKeyOfRelation(ctx, d.store, message.RelationID); err != nil {
+			return err
+		}
+	}
 	if table.TableNumber == 0 {
 		table.changes.SetRelation(message)
 	} else if err := d.tables.setMemberRelation(ctx, table, message); err != nil {

@@ -3,7 +3,6 @@ package capture
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -97,13 +96,13 @@ func (r *ReplicationSlot) EnsureSlot(ctx context.Context) error {
 	if err := g.convertMembers(ctx); err != nil {
 		return err
 	}
-	return s.Binder.ConnectBound(ctx, s.Pools.Sink, func(connection *pgx.Conn, bound *meta.Binding) error {
-		return g.withLock(ctx, s, connection, func() error { return r.joinSlot(ctx, connection, bound) })
+	return s.Binder.ConnectBound(ctx, s.Pools.Sink, func(connection *pgx.Conn, _ *meta.Binding) error {
+		return g.withLock(ctx, s, connection, func() error { return r.joinSlot(ctx, connection) })
 	})
 }
 
 // joinSlot is EnsureSlot under the group's lock.
-func (r *ReplicationSlot) joinSlot(ctx context.Context, connection *pgx.Conn, bound *meta.Binding) error {
+func (r *ReplicationSlot) joinSlot(ctx context.Context, connection *pgx.Conn) error {
 	s, g := r.Store, r.group
 	if err := r.checkMayHaveSlot(ctx, connection); err != nil {
 		return err
@@ -140,7 +139,7 @@ func (r *ReplicationSlot) joinSlot(ctx context.Context, connection *pgx.Conn, bo
 	if _, err = connection.Exec(ctx, s.Expand(setStart)); err != nil {
 		return err
 	}
-	if err := waitForWriters(ctx, connection, bound.Table.OID); err != nil {
+	if err := waitForWriters(ctx, s, connection); err != nil {
 		return err
 	}
 	// The log starts at this marker. In an owner it is above every cursor, so each sink finds the gap.
@@ -190,25 +189,26 @@ func createSlot(ctx context.Context, connection *pgx.Conn, slotName string) erro
 // waitForOldCatalogs returns once the transactions that are writing in the database have ended, as a new slot does.
 // Before version 18, a change that precedes the creation of the log's publication would stop the log.
 func waitForOldCatalogs(ctx context.Context, connection *pgx.Conn) error {
-	return waitForLocks(ctx, connection, `current_setting('server_version_num')::int < $2
-		AND relation >= 16384 AND pid IN (SELECT pid FROM pg_stat_activity WHERE backend_xid IS NOT NULL)`, 180000)
+	return waitForLocks(ctx, connection, `mode = 'RowExclusiveLock' AND current_setting('server_version_num')::int < 180000
+		AND relation >= 16384 AND pid IN (SELECT pid FROM pg_stat_activity WHERE backend_xid IS NOT NULL)`)
 }
 
-// waitForWriters returns once the transactions that are writing to a table have ended. One of them may have committed
-// before the start of a new slot, and not be visible yet. Neither the stream nor the copy would then have its rows.
-func waitForWriters(ctx context.Context, connection *pgx.Conn, tableOID uint32) error {
-	relations := strings.ReplaceAll(catalog.TableRelations, "$1", "$2")
-	return waitForLocks(ctx, connection, "relation = ANY(ARRAY("+relations+"))", tableOID)
+// waitForWriters returns once the transactions that are writing to any table of the log have ended. One of them may have
+// committed before the start of a new slot, and not be visible yet. Neither the stream nor the copy would then have its
+// rows. One that writes only to a partition that it has created shows by its exclusive lock on the parent.
+func waitForWriters(ctx context.Context, s *meta.Store, connection *pgx.Conn) error {
+	return waitForLocks(ctx, connection, s.Expand(`mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relation IN (
+		SELECT tree.relation FROM {meta}.list_published_tables() root, {meta}.list_partition_tree(root) tree)`))
 }
 
-// waitForLocks waits for the transactions that now have a writer's lock that meets condition, in which $2 is argument.
-func waitForLocks(ctx context.Context, connection *pgx.Conn, condition string, argument any) error {
+// waitForLocks waits for the transactions that now have a row of pg_locks that meets condition.
+func waitForLocks(ctx context.Context, connection *pgx.Conn, condition string) error {
 	const pollInterval = 20 * time.Millisecond
 	var writers []string
 	for {
 		err := connection.QueryRow(ctx, `SELECT array_agg(virtualtransaction) FROM pg_locks
-			WHERE mode = 'RowExclusiveLock' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-			AND ($1::text[] IS NULL OR virtualtransaction = ANY($1)) AND `+condition, writers, argument).Scan(&writers)
+			WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database())
+			AND ($1::text[] IS NULL OR virtualtransaction = ANY($1)) AND `+condition, writers).Scan(&writers)
 		if err != nil || len(writers) == 0 {
 			return err
 		}

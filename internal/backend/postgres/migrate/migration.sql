@@ -135,7 +135,7 @@ CREATE OR REPLACE FUNCTION {meta}.accept_migration(dropped text[]) RETURNS void 
         OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attisdropped AND attnum > column_count))
       OR NOT dropped <@ (SELECT dropped_columns FROM {meta}.store)
         AND EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass({table_literal}) AND indisprimary AND NOT indimmediate));
-  SELECT {meta}.record_missing_values();
+  SELECT {meta}.record_missing_values(), {meta}.accept_recreated_keys();
   INSERT INTO {meta}.dropped_column SELECT table_number, name
     FROM {meta}.list_tables() JOIN {meta}.accepted_definition USING (table_number), unnest(column_names) name
     WHERE table_number > 0 AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attname::text = name)

@@ -40,7 +40,7 @@ var (
 
 // sharedScripts are the function scripts of every store.
 var sharedScripts = []string{
-	rowapi.RowAPIScript, capture.CaptureScript, tabledef.PartitionScript, tabledef.DefinitionScript, migrate.MigrationScript, snapshot.KeyDirectoryScript, meta.LongKeyScript, claimScript,
+	rowapi.RowAPIScript, capture.CaptureScript, tabledef.PrimaryKeyScript, tabledef.PartitionScript, tabledef.DefinitionScript, migrate.MigrationScript, snapshot.KeyDirectoryScript, meta.LongKeyScript, claimScript,
 	capture.RewindScript, tabledef.PublicationScript,
 }
 

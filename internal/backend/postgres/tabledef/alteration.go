@@ -39,6 +39,9 @@ func (w *AlterationWatch) CheckDescription(ctx context.Context) error {
 		if err := FollowPartitions(ctx, s, bound); err != nil {
 			return err
 		}
+		if _, err := connection.Exec(ctx, s.Expand(followKeysQuery)); err != nil {
+			return err
+		}
 		var alteration *string
 		var droppedNames []string
 		var isWidening bool

@@ -100,6 +100,7 @@ CREATE OR REPLACE FUNCTION {meta}.record_definition() RETURNS void LANGUAGE sql 
   ON CONFLICT (table_number) DO UPDATE SET description = excluded.description, column_names = excluded.column_names,
     enum_labels = NULL, identities = NULL, file_nodes = NULL, column_count = NULL, generated_columns = NULL;
   SELECT count({meta}.find_table_alteration(table_number, root)) FROM {meta}.list_tables();
+  INSERT INTO {meta}.accepted_key SELECT * FROM {meta}.list_leaf_keys() ON CONFLICT DO NOTHING;
 $body$;
 
 -- Keeps the new files of a TRUNCATE in this transaction from counting as a rewrite.
@@ -111,6 +112,7 @@ $body$;
 CREATE OR REPLACE FUNCTION {meta}.accept_definition() RETURNS void LANGUAGE plpgsql AS $body$
 DECLARE
   is_altered boolean := {meta}.find_alteration() IS NOT NULL;
+  links text[] := ARRAY(SELECT link FROM {meta}.list_relations() ORDER BY relation);
   old_label text := (SELECT min({meta}.find_renamed_shard_key(root)) FROM {meta}.list_tables());
 BEGIN
   IF old_label IS NOT NULL THEN
@@ -118,8 +120,9 @@ BEGIN
       USING HINT = 'Give the value its old name again, in every database of the split.';
   END IF;
   UPDATE {meta}.store SET needs_repair = needs_repair OR is_altered, has_unlogged_rows = has_unlogged_rows
-      OR (partition_links <> ARRAY(SELECT link FROM {meta}.list_relations() ORDER BY relation)) IS TRUE;
-  PERFORM {meta}.accept_partitions();
+      OR (partition_links <> links) IS TRUE;
+  PERFORM {meta}.accept_partitions(links);
+  PERFORM {meta}.accept_keys(ARRAY(SELECT {meta}.list_leaf_keys()));
   PERFORM {meta}.record_definition();
 END
 $body$;

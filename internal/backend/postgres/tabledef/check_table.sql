@@ -37,6 +37,11 @@ FROM pg_class c WHERE c.oid = ANY(ARRAY(SELECT relid FROM {partition_tree})) AND
   AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p' AND NOT condeferrable
     AND conkey <@ ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attname::text = ANY($3)))
 
+UNION ALL SELECT true, format('partition %s has a deferrable primary key, and that of its table is not', leaf.indrelid::regclass),
+  'detach it, replace its key with one that is NOT DEFERRABLE, and attach it again'
+FROM pg_index leaf JOIN pg_index root ON root.indrelid = $1 AND root.indisprimary AND root.indimmediate
+WHERE leaf.indrelid = ANY(ARRAY(SELECT relid FROM {partition_tree})) AND leaf.indisprimary AND NOT leaf.indimmediate
+
 UNION ALL SELECT true, format('trigger %I would fire a second time for the replicated rows', tgname),
   format('ALTER TABLE %s ENABLE TRIGGER %I', tgrelid::regclass, tgname)
 FROM pg_trigger t WHERE tgrelid = ANY(ARRAY(SELECT relid FROM {partition_tree}))

@@ -130,9 +130,23 @@ BEGIN
 END
 $body$;
 
--- A fence promises that the log has every earlier change.
+-- Reports whether a partition has brought rows or taken them away between two lists of the links of list_relations().
+CREATE OR REPLACE FUNCTION {meta}.has_moved_rows(known_links text[], links text[]) RETURNS boolean LANGUAGE plpgsql AS $body$
+BEGIN
+  RETURN CASE WHEN known_links <> links THEN EXISTS (SELECT unnest(known_links) EXCEPT SELECT unnest(links))
+    OR EXISTS (SELECT {meta}.list_attached_leaves(ARRAY(SELECT unnest(links) EXCEPT SELECT unnest(known_links)))) ELSE false END;
+END
+$body$;
+
+-- A fence promises that the log has every earlier change. It calls this after the writers have ended.
 CREATE OR REPLACE FUNCTION {meta}.require_published_partitions() RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
+  IF {meta}.has_moved_rows((SELECT partition_links FROM {meta}.store), ARRAY(SELECT link FROM {meta}.list_relations() ORDER BY relation)) THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = 'a partition was attached or removed, and the sinks are not repaired yet';
+  END IF;
+  IF EXISTS (SELECT FROM {meta}.ownership WHERE is_owner) AND EXISTS (SELECT {meta}.list_replaced_keys(ARRAY(SELECT {meta}.list_leaf_keys()))) THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = 'a primary key was replaced, and the sinks are not repaired yet';
+  END IF;
   IF EXISTS (SELECT FROM {meta}.list_unpublished_leaves() WHERE is_used)
     OR EXISTS (SELECT FROM {meta}.list_unguarded_leaves() WHERE is_rewritten) OR (SELECT has_unlogged_rows FROM {meta}.store) THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'a new partition has changes that the log lacks';
@@ -145,6 +159,13 @@ CREATE OR REPLACE FUNCTION {meta}.accept_partitions(links text[] DEFAULT NULL) R
   UPDATE {meta}.store SET partition_links = coalesce(links, ARRAY(SELECT link FROM {meta}.list_relations() ORDER BY relation))
 $body$;
 
+-- Takes the present partitions of one table as known, instead of those with old_links. The caller has locked that table
+-- since its follow_partitions(). The partitions of the other tables can have changed.
+CREATE OR REPLACE FUNCTION {meta}.accept_table_partitions(root regclass, old_links text[]) RETURNS void LANGUAGE sql AS $body$
+  UPDATE {meta}.store SET partition_links = ARRAY((SELECT unnest(partition_links) EXCEPT ALL SELECT unnest(old_links))
+    UNION ALL SELECT link FROM {meta}.list_partition_tree(root))
+$body$;
+
 -- Starts the repairs that the partitions' changes need. Returns why the stream cannot continue, or NULL.
 -- A change takes effect for the shards that this table owns, and is undone for the others.
 CREATE OR REPLACE FUNCTION {meta}.follow_partitions(key_expressions text[]) RETURNS text LANGUAGE plpgsql AS $body$
@@ -153,9 +174,14 @@ DECLARE
   known_links text[];
   attached regclass[];
   is_fenced boolean;
-  fault text := (
+  fault text := coalesce((
     SELECT min(format('has partition %s, which is unlogged or foreign. Detach it, or make it logged', relation))
-    FROM {meta}.list_relations() JOIN pg_class ON oid = relation WHERE relpersistence <> 'p' OR relkind = 'f');
+    FROM {meta}.list_relations() JOIN pg_class ON oid = relation WHERE relpersistence <> 'p' OR relkind = 'f'), (
+    -- The reader and the shards take the deferrability of the key from the root.
+    SELECT min(format('has partition %s, whose primary key is deferrable although the table''s is not. '
+      'Detach it, replace its key with one that is NOT DEFERRABLE, and attach it again', relation))
+    FROM {meta}.list_tables(), {meta}.list_partition_tree(root) JOIN pg_index ON indrelid = relation AND indisprimary AND NOT indimmediate
+    WHERE NOT EXISTS (SELECT FROM pg_index WHERE indrelid = root AND indisprimary AND NOT indimmediate)));
 BEGIN
   PERFORM {meta}.guard_partitions();
   IF EXISTS (SELECT FROM {meta}.list_unpublished_leaves() WHERE is_used) THEN
@@ -177,7 +203,7 @@ BEGIN
     RETURN {meta}.follow_partitions(key_expressions);
   END IF;
   UPDATE {meta}.store SET has_unlogged_rows = true
-    WHERE attached <> '{}' OR NOT links @> known_links OR fault IS NOT NULL;
+    WHERE {meta}.has_moved_rows(known_links, links) OR fault IS NOT NULL;
   -- A sink that has a fence takes it as proof that no row has changed, and would skip the repair. The handoff also
   -- decides whether attached rows are on their write side.
   is_fenced := EXISTS (SELECT FROM {meta}.ownership WHERE fence <> 0);
@@ -224,5 +250,5 @@ BEGIN
   END LOOP;
 END
 $body$;
-REVOKE ALL ON FUNCTION {meta}.has_foreign_rows, {meta}.accept_partitions, {meta}.follow_partitions,
+REVOKE ALL ON FUNCTION {meta}.has_foreign_rows, {meta}.accept_partitions, {meta}.accept_table_partitions, {meta}.follow_partitions,
   {meta}.publish_partitions, {meta}.guard_partitions, {meta}.fence_partitions FROM PUBLIC;

@@ -129,8 +129,9 @@ func (c *partitionChange) execute(ctx context.Context, statements ...string) err
 }
 
 func (c *partitionChange) apply(ctx context.Context, expected []pgddl.Partition) (err error) {
-	// An earlier change by the user must get its repair before accept_partitions takes this one as harmless.
+	// An earlier change by the user must get its repair before accept_table_partitions takes this one as harmless.
 	var fault *string
+	var oldLinks []string
 	c.MarkReplicated()
 	c.Batch.Queue(c.store.Expand("SELECT {meta}.lock_table(CASE WHEN $1 THEN 'SHARE ROW EXCLUSIVE' ELSE 'ACCESS EXCLUSIVE' END, $2::oid)"),
 		c.onlyAttaches, c.Table.OID)
@@ -138,6 +139,8 @@ func (c *partitionChange) apply(ctx context.Context, expected []pgddl.Partition)
 	QueueTriggerCheck(c.Transaction, c.store)
 	c.Batch.Queue(c.store.Expand(followPartitionsQuery), listKeyExpressions(c.Binding)).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&fault) })
+	c.Batch.Queue(c.store.Expand("SELECT array_agg(link) FROM {meta}.list_partition_tree($1::oid)"), c.Table.OID).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&oldLinks) })
 	if err := c.Flush(ctx); err != nil {
 		return err
 	} else if fault != nil {
@@ -155,8 +158,12 @@ func (c *partitionChange) apply(ctx context.Context, expected []pgddl.Partition)
 	if err := c.createPartitions(ctx); err != nil {
 		return err
 	}
+	acceptance := c.store.Expand("SELECT {meta}.accept_table_partitions($1::oid, $2)")
+	if _, err := c.Connection.Exec(ctx, acceptance, c.Table.OID, oldLinks); err != nil {
+		return err
+	}
 	return c.execute(ctx, c.ExpandFragments(`
-		SELECT {meta}.widen_replica_identity(), {meta}.fence_partitions(), {meta}.accept_partitions();
+		SELECT {meta}.widen_replica_identity(), {meta}.fence_partitions();
 		INSERT INTO {table} ({columns}) OVERRIDING SYSTEM VALUE SELECT {columns} FROM {meta}.moved_row;
 		UPDATE {meta}.row_version SET shard = shard WHERE key IN (SELECT tablesplit_key FROM {meta}.moved_row);
 		DROP TABLE {meta}.moved_row`))

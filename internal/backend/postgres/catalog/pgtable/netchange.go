@@ -97,7 +97,7 @@ func (n *NetChanges) Drain(receive func([]Change) error) error {
 	for i := range n.buckets {
 		changes, err := n.readBucket(&n.buckets[i])
 		if err == nil {
-			err = receive(reduceChanges(changes))
+			err = receive(ReduceChanges(changes))
 		}
 		if err != nil {
 			return err
@@ -106,7 +106,7 @@ func (n *NetChanges) Drain(receive func([]Change) error) error {
 	if len(n.buffered) == 0 {
 		return nil
 	}
-	return receive(reduceChanges(n.buffered))
+	return receive(ReduceChanges(n.buffered))
 }
 
 func (n *NetChanges) readBucket(source *bucket) (changes []Change, err error) {
@@ -132,9 +132,9 @@ func (n *NetChanges) Reset() {
 	*n = NetChanges{}
 }
 
-// reduceChanges cancels each delete against an earlier put of the same row. The key was unique before and after the
+// ReduceChanges cancels each delete against an earlier put of the same row. The key was unique before and after the
 // transaction, so at most one put and one delete remain of it, and the put stands.
-func reduceChanges(changes []Change) (reduced []Change) {
+func ReduceChanges(changes []Change) (reduced []Change) {
 	remaining := make(map[string][]Change, len(changes))
 	for _, next := range changes {
 		earlier := remaining[string(next.Key)]
