@@ -64,3 +64,18 @@ If the streams stop for all of `wait_timeout` during that wait, the holder gives
 Binding the transaction to the source would refuse its later writes on a shard, which worked. So every database takes a snapshot,
 and all but one are released once the transaction has its side. A first `set_config` with constants still takes none: it begins
 every transaction of an application with row-level security, which would then wait for the streams and for every database.
+
+## Measured
+
+One client on 4 cores of a busy 32-core VM, with PostgreSQL 18 and 4 shards on the same cores. Each cell has the range of three medians,
+in ms, from alternating runs. The new commit also has that day's other fixes of the proxy.
+
+| | d8dd9733 | Afterwards |
+|---|---|---|
+| An update by key | 0.25 to 0.43 | 0.29 to 0.47 |
+| `BEGIN`, an advisory lock, that update, `COMMIT` | 1.5 to 2.2 | 3.0 to 5.4 |
+| A text of three `SELECT` statements without tables | 0.07 to 0.23 | 0.64 to 0.96 |
+| A text of 5,000 inserts into an unsplit table | 96 to 141 | 873 to 1,128 |
+
+Six clients incremented one counter under an advisory lock for 25 s, by a routine, a session lock and a text, through 14 and 16
+handoffs. d8dd9733 lost 784 of 4,763 acknowledged increments, and the new commit none of 3,269.
