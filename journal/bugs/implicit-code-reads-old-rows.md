@@ -9,6 +9,7 @@
   parameter defaults. A routine in another language, or one in C that takes a text or is a trigger, may read the group unless it
   is `IMMUTABLE` or of a listed extension. A built-in function runs on a shard only if it is `IMMUTABLE` or listed. After a
   statement with unknown code the proxy reads the backend's `pg_locks`, and fails the transaction for a row lock on a co-located table.
+  `queries` names a routine whose dynamic SQL has a locking clause on a co-located or unknown table.
 - **Rejected:** refusing every routine with `EXECUTE`, which would have refused the many that lock nothing.
 - **Cost:** one round trip after a statement with unknown code, and two if its transaction has written on the source.
 - **Not fixed:** a row lock of dynamic SQL passes in a `COPY`, in a `CALL` or a committing `DO` without `BEGIN`, and in a table of

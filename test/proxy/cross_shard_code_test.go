@@ -19,7 +19,9 @@ const crossShardSchema = `ALTER TABLE shipments DROP CONSTRAINT shipments_tracki
 	CREATE TABLE moves (account_id int8, target_id int8, PRIMARY KEY (account_id, target_id));
 	CREATE FUNCTION redirect() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.account_id := NEW.target_id; RETURN NEW; END $$;
 	CREATE TRIGGER redirect BEFORE INSERT ON moves FOR EACH ROW EXECUTE FUNCTION redirect();
-	CREATE FUNCTION run(text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE $1; RETURN 1; END $$`
+	CREATE FUNCTION run(text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE $1; RETURN 1; END $$;
+	CREATE FUNCTION lock_rows(regclass) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('TABLE %s FOR UPDATE', $1); END $$;
+	CREATE FUNCTION lock_notes() RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'TABLE notes FOR UPDATE'; END $$`
 
 func TestCodeThatLeavesItsShardIsNamedAndRefused(t *testing.T) {
 	t.Parallel()
@@ -29,6 +31,9 @@ func TestCodeThatLeavesItsShardIsNamedAndRefused(t *testing.T) {
 	requireFailure := func(expected []string, arguments ...string) {
 		t.Helper()
 		_, err := c.tryCommand(arguments...)
+		for err != nil && laggingSinkRefusal.MatchString(err.Error()) && !strings.Contains(err.Error(), expected[0]) {
+			_, err = c.tryCommand(arguments...)
+		}
 		for _, name := range expected {
 			if err == nil || !strings.Contains(err.Error(), name) || strings.Contains(err.Error(), `"credit"`) {
 				t.Fatalf("%v returned %v, expected a failure for %s and none for trigger credit", arguments, err, name)
@@ -40,10 +45,14 @@ func TestCodeThatLeavesItsShardIsNamedAndRefused(t *testing.T) {
 	c.runCommand("start")
 	c.runCommand("wait", "--until", "ready")
 	requireFailure(names, "cutover")
-	c.runHandoff("cutover", "--relax-constraints", "--shards", "1,2")
+	client := sqlClient{t, c.connect(c.proxyURL)}
+	client.run("SELECT lock_notes()")
+	c.runCommand("queries")
+	client.run("SELECT lock_rows('accounts')", "INSERT INTO shipments (id, account_id) VALUES (999, {a})")
+	requireFailure([]string{"lock_rows", `trigger "charge"`}, "queries")
+	c.runHandoff("cutover", "--relax-constraints", "--accept-unsupported-queries", "--shards", "1,2")
 	c.runCommand("check")
 
-	client := sqlClient{t, c.connect(c.proxyURL)}
 	client.run(
 		"UPDATE shipments SET weight = 1 WHERE id = {a}", "SELECT balance FROM accounts WHERE id = {a} => 1",
 		"INSERT INTO shipments (id, account_id, billed_id) VALUES (1000, {a}, {b}) => TS005",

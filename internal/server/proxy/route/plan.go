@@ -113,6 +113,8 @@ const (
 	HasSeveralCommands
 	// RunsUnknownCode means that it runs SQL which the planner cannot see. Only the server can tell what that has locked.
 	RunsUnknownCode
+	// MayLockShard means that such SQL has a locking clause, and may apply it to a co-located table.
+	MayLockShard
 	// namesMissingOperator is set for code with the symbol of an operator that the shards lack.
 	namesMissingOperator
 )

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -50,7 +51,11 @@ type summary struct {
 	flags Flags
 	// hasLockingClause and hasDDL apply to any table in uses.
 	hasLockingClause, hasDDL bool
+	// lockingTexts has the words of each string with a locking clause.
+	lockingTexts [][]string
 }
+
+var lockingClausePattern = regexp.MustCompile(`(?i)\bfor\s+(no\s+key\s+update|key\s+share|update|share)\b`)
 
 // summarize may report more than a body does. It may miss a write, which the fence then refuses, but no read.
 func summarize(body lexemes) (result summary) {
@@ -59,7 +64,11 @@ func summarize(body lexemes) (result summary) {
 		switch {
 		case current.kind == stringToken:
 			// Another language has its SQL in strings.
-			for _, word := range strings.FieldsFunc(current.text, isNotInName) {
+			words := strings.FieldsFunc(current.text, isNotInName)
+			if lockingClausePattern.MatchString(current.text) {
+				result.lockingTexts = append(result.lockingTexts, words)
+			}
+			for _, word := range words {
 				result.uses = append(result.uses, codeKey{word, OnRead}, codeKey{decodeName(word), OnRead})
 			}
 		case current.matches("execute") && !body.get(i+1).matches("function", "procedure", "on"),
@@ -197,6 +206,16 @@ func (c *Catalog) evaluateSummary(body summary) reach {
 			flags |= getLockFlags(flags)
 		}
 		result |= flags
+	}
+	for _, words := range body.lockingTexts {
+		var named reach
+		for _, word := range words {
+			named |= c.getReach(codeKey{decodeName(word), OnRead})
+		}
+		// A text that names no table gets one at run time.
+		if body.flags&RunsUnknownCode != 0 && (named&ReadsShard != 0 || named&(NeedsSource|ReadsReference) == 0) {
+			result |= MayLockShard
+		}
 	}
 	if result&ReadsShard == 0 {
 		result &^= ReadsSystemColumn

@@ -124,6 +124,9 @@ func (t *Tracker) recordUse(statement route.Statement, parameters []route.Parame
 	if statement.Has(route.WritesShard | route.LocksShard) {
 		refusal = cmp.Or(refusal, t.StateRefusal)
 	}
+	if statement.Has(route.MayLockShard) {
+		refusal = cmp.Or(refusal, route.ErrHiddenWrite)
+	}
 	result := verdict{route: kind.String()}
 	if refusal != nil {
 		result, current.hasRefusedStatement = newRefusedVerdict(refusal), true
