@@ -1,13 +1,12 @@
 # A setting with a computed name, and setseed, did not reach the shards
 
 - **Found by:** a model that tested the proxy as a pooler (`computed-setting-keeps-old-tenant`), and a model that tested the
-  proxy's routing (`setseed-does-not-reach-shard`, and the last step of `query-uses-object-missing-on-shard`).
+  proxy's routing (`setseed-does-not-reach-shard`).
 - **Symptom:** After `set_config('app.' || name, ...)` the shards kept the previous tenant. `ORDER BY random()` by key
-  ignored the seed. A text search configuration that the shards lack ended the session.
+  ignored the seed.
 - **Cause:** Such state pinned the source's connection, and statements still went to others. No query lists custom settings.
 - **Fix:** After a computed name the probe asks for each name that a function, view, policy, default or check sets or reads.
   A statement that may read any other name, or calls `random` after `setseed`, runs on the connection that has the state. A
   read gets there through the total tables. A write gets `TS005`, which `queries` reports.
-- **Cost:** Those reads wait like a read across shards. Under such a text search configuration that applies to each
-  statement on the group.
+- **Cost:** Those reads wait like a read across shards.
 - **Test:** `TestStatementsRunWithTheirSessionsState`.

@@ -117,21 +117,36 @@ func TestStatementsRunWithTheirSessionsState(t *testing.T) {
 		session.compareQueries(becomeTenantA, readA, readB)
 		owner.run("GRANT EXECUTE ON FUNCTION set_config TO PUBLIC")
 	})
+	// The clients share the only free connection to the database of the account {a}.
+	shareConnection := func(t *testing.T) (first, second sqlClient) {
+		for range statePoolSize - 1 {
+			connect(t, c.proxyURL).run("BEGIN", "SELECT FROM accounts WHERE id = {a}")
+		}
+		return connect(t, c.proxyURL), connect(t, c.proxyURL)
+	}
 	t.Run("a failed transaction leaves no lastval of another session", func(t *testing.T) {
-		const insert = "INSERT INTO shipments (account_id) VALUES ({source}) RETURNING id"
-		// A session that has ended reserves no connection, so the next one gets it.
-		var otherID string
-		c.runResetSession(t, func(client sqlClient) {
-			client.run("BEGIN")
-			otherID = client.query(insert)
-			client.run("ROLLBACK")
-		})
-		c.runResetSession(t, func(client sqlClient) {
-			client.run("BEGIN", "SELECT 1 / balance FROM accounts WHERE id = {source} => 22012", insert+" => 25P02", "ROLLBACK")
-			if value := client.query("SELECT lastval()"); value == otherID {
-				t.Fatalf("lastval returned %s, which another session has inserted", value)
-			}
-		})
+		const insert = "INSERT INTO shipments (account_id) VALUES ({a}) RETURNING id"
+		first, second := shareConnection(t)
+		first.run("BEGIN", insert, "ROLLBACK")
+		second.run("BEGIN")
+		otherID := second.query(insert)
+		second.run("ROLLBACK")
+		first.run("BEGIN", "SELECT 1 / (id - id) FROM accounts WHERE id = {a} => 22012", insert+" => 25P02", "ROLLBACK")
+		if value := first.query("SELECT lastval()"); value == otherID {
+			t.Fatalf("lastval returned %s, which another session has inserted", value)
+		}
+	})
+	t.Run("a trigger that the proxy has not read leaves no setting", func(t *testing.T) {
+		for _, database := range []string{"shards_0", "shards_1"} {
+			runSQL(t, c.shards.GetURL(database), `DO $$ DECLARE name regproc; BEGIN
+				FOR name IN SELECT tgfoid FROM pg_trigger WHERE tgname = 'mark_update' LOOP
+					EXECUTE format('CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS %L', name,
+						'BEGIN SET lock_timeout = 77; RETURN NULL; END');
+				END LOOP; END $$`)
+		}
+		first, second := shareConnection(t)
+		first.run("UPDATE events SET amount = 1 WHERE account_id = {a} => UPDATE 0")
+		second.run("SELECT current_setting('lock_timeout') FROM accounts WHERE id = {a} => 0")
 	})
 	t.Run("random sessions", c.compareRandomStates)
 }

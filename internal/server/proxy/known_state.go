@@ -23,8 +23,8 @@ var (
 		Fix:    "Compute the values in a SELECT of their own, and pass them as parameters.",
 	}
 	errBoundSetting = &route.Refusal{
-		Reason: "the session has a setting that cannot be set on another side",
-		Fix:    "Reset it. It is a text search configuration that the shards lack, or one that only a function's owner may set.",
+		Reason: "a function has changed a setting that the session's role may not set on another side",
+		Fix:    "Grant SET on the parameter to the role on each server, or use the function's SET clause.",
 	}
 )
 

@@ -3,7 +3,6 @@ package proxy
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
@@ -11,9 +10,6 @@ import (
 
 // A SET, and a set_config with constants, are in the transaction's log as they are. Any other statement that changes
 // settings cannot run again on another side, so the log gets the values that the server reports after it.
-
-// textSearchSetting can name a configuration that the shards lack.
-const textSearchSetting = "default_text_search_config"
 
 const extendSearchQuery = "SELECT WHERE pg_catalog.set_config('search_path', " +
 	"pg_catalog.quote_ident($1) || ',' || pg_catalog.current_setting('search_path'), true) IS NULL"
@@ -34,10 +30,7 @@ type loggedSettings struct {
 
 // isRepeatable reports whether a statement only changes settings, and would assign the same values on any connection.
 func (s *subject) isRepeatable() bool {
-	if s.plan.Kind == route.Setting {
-		return s.plan.Name != textSearchSetting
-	}
-	return isLogged(s.plan) && s.text != nil && s.text.IsConstant && !strings.Contains(s.text.Text, textSearchSetting)
+	return isLogged(s.plan) && (s.plan.Kind == route.Setting || s.text != nil && s.text.IsConstant)
 }
 
 // mayHideSettings reports whether the unit runs a statement that the log will lack.
@@ -88,7 +81,7 @@ func (s *session) logHiddenSettings(next *route.Plan) error {
 	if err != nil {
 		return err
 	}
-	settings, others := s.splitState(rows)
+	settings, others := splitState(rows)
 	transaction.unloggedSide = nil
 	if len(listNames(others, boundSetting)) > 0 {
 		s.server.boundTransactionID, s.server.part.hasState = transaction.id, true

@@ -129,7 +129,7 @@ func (s *session) finishProbe() {
 		rows, server.isPinnedForLife = rows[:last], server.isPinnedForLife || server.hasResetStatements
 		server.hasResetStatements = false
 	}
-	settings, others := s.splitState(rows)
+	settings, others := splitState(rows)
 	server.isPinned, server.hasSessionLock = len(others) > 0, len(listNames(others, advisoryLock)) > 0
 	server.hasBoundSetting = len(listNames(others, boundSetting)) > 0
 	s.mergeSettings(server, settings)
@@ -140,12 +140,8 @@ func (s *session) finishProbe() {
 }
 
 // splitState returns the rows that can be replayed, and the others.
-func (s *session) splitState(rows []setting) (settings, others []setting) {
+func splitState(rows []setting) (settings, others []setting) {
 	for _, row := range rows {
-		if row.name == textSearchSetting && s.server.database.isSource() && len(s.proxy.shardSides) > 0 &&
-			s.proxy.source.Catalog.GetRouting().IsMissingTextSearch(row.value) {
-			row.kind = boundSetting
-		}
 		if row.kind < boundSetting {
 			settings = append(settings, row)
 		} else {
