@@ -66,3 +66,18 @@ func TestMigrationKeepsTheOrderOfItsEffects(t *testing.T) {
 	}))
 	s.assertSQLState(s.shards[1], buildRowUpdate(findShardKey(1, 1), "early"), "TS002")
 }
+
+func TestRepeatedMigrationIsNotSkippedAfterAReversal(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup)
+	const createFunction = "CREATE FUNCTION get_fee() RETURNS int LANGUAGE sql AS 'SELECT 2'"
+	s.alterTables(cluster, createFunction)
+	s.exec(s.source, "DROP FUNCTION get_fee")
+	s.alterTables(cluster, createFunction)
+	s.assertQuery(s.source, "SELECT get_fee()", "2")
+
+	const addChecks = "ALTER TABLE shipments ADD CONSTRAINT first CHECK (note <> 'a'), ADD CONSTRAINT second CHECK (note <> 'b')"
+	s.alterTables(cluster, addChecks)
+	s.alterTables(cluster, addChecks)
+	s.exec(s.source, "ALTER TABLE shipments DROP CONSTRAINT second")
+	s.assertMigrationIsRefused(cluster, addChecks, "only some of its changes were reverted")
+}

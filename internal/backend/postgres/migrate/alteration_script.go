@@ -24,8 +24,11 @@ func (a *alteration) runOnce(ctx context.Context, script pgddl.Script, shardGran
 	result, err := a.connection.Exec(ctx, a.store.Expand(`UPDATE {meta}.store SET script_hash = $1
 		WHERE script_hash IS DISTINCT FROM $1 OR {meta}.is_script_reverted($1)
 			OR EXISTS (SELECT FROM {meta}.script_effect WHERE script_hash = $1 AND built_indexes <> $2)`), hash[:], fmt.Sprint(script.Indexes))
-	if a.hasRunScript = result.RowsAffected() > 0; !a.hasRunScript {
+	if err != nil {
 		return err
+	}
+	if a.hasRunScript = result.RowsAffected() > 0; !a.hasRunScript {
+		return a.requireEffect(ctx, hash[:])
 	}
 	oldGrants, err := tabledef.RecordSourceGrants(ctx, a.store, a.connection)
 	if err == nil {
@@ -48,6 +51,16 @@ func (a *alteration) runOnce(ctx context.Context, script pgddl.Script, shardGran
 		ON CONFLICT (script_hash) DO UPDATE SET old_properties = $2, new_properties = excluded.new_properties, built_indexes = NULL`),
 		hash[:], oldProperties)
 	return err
+}
+
+// requireEffect refuses a repeated script that is partly reverted. Neither running nor skipping it would be right.
+func (a *alteration) requireEffect(ctx context.Context, hash []byte) error {
+	var property *string
+	if err := a.connection.QueryRow(ctx, a.store.Expand("SELECT {meta}.find_reverted_property($1)"), hash).Scan(&property); property == nil {
+		return err
+	}
+	return fmt.Errorf("the last migration ran the same SQL, and only some of its changes were reverted, such as that of %q: "+
+		"pass a file with those statements alone, or no file", *property)
 }
 
 func (a *alteration) runStatements(ctx context.Context, script pgddl.Script) error {

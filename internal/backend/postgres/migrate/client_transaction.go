@@ -209,8 +209,8 @@ func (t *ClientTransaction) CheckRoles(ctx context.Context, effect Effect) error
 	if err != nil {
 		return err
 	}
-	return meta.ForEachStore(sides, func(_ int, side writeSide) error {
-		return side.requireNoRight(ctx, effect.lostRights, t.before.serverID)
+	return meta.ForEachStore(listFirstInDatabases(listStores(sides)), func(_ int, store *meta.Store) error {
+		return requireNoRight(ctx, store, effect.lostRights, t.before.serverID)
 	})
 }
 

@@ -3,7 +3,8 @@
 -- Returns two digests of the catalog, as the calling transaction sees it, without a lock on any table. The first covers
 -- the tables of the group. The second covers the objects that they use, which used_objects lists.
 CREATE OR REPLACE FUNCTION {meta}.digest_definition(used_objects jsonb, OUT table_digest text, OUT object_digest text)
-LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $body$
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off
+SET plan_cache_mode = force_generic_plan AS $body$
 DECLARE
   relations oid[] := ARRAY(SELECT relation FROM {meta}.list_relations());
   types oid[];
@@ -36,9 +37,9 @@ BEGIN
       array_agg(oid) FILTER (WHERE catalog = 'pg_namespace') || ARRAY(SELECT relnamespace FROM pg_class WHERE oid = ANY(relations))
     INTO types, routines, schemas FROM jsonb_to_recordset(used_objects) used(catalog text, oid oid);
   -- A body names routines that need not exist yet, or that have gained an overload.
-  routines := routines || ARRAY(SELECT called.oid FROM pg_proc caller, pg_proc called
-    WHERE caller.oid = ANY(routines) AND called.oid >= 16384 AND called.proname = ANY(ARRAY(
-      SELECT unnest(ARRAY[word[1], lower(word[1])])::name FROM regexp_matches(caller.prosrc, '(\w+)"?\s*[(]', 'g') word)));
+  routines := routines || ARRAY(SELECT oid FROM pg_proc WHERE oid >= 16384 AND proname = ANY(ARRAY(
+    SELECT DISTINCT unnest(ARRAY[word[1], lower(word[1])])::name FROM pg_proc, regexp_matches(prosrc, '(\w+)"?\s*[(]', 'g') word
+    WHERE oid = ANY(routines))));
   SELECT concat(sum(hashtextextended(part, 0))) INTO object_digest FROM (
     SELECT (oid, xmin, cmin)::text FROM pg_proc WHERE oid = ANY(routines)
     UNION ALL SELECT (oid, xmin, cmin)::text FROM pg_namespace WHERE oid = ANY(schemas)

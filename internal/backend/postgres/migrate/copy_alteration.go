@@ -106,6 +106,7 @@ func (a *copyAlteration) buildLimits() string {
 func (a *copyAlteration) alterTables(ctx context.Context, before *pgtable.Table, droppedNames []string, members []memberState) error {
 	isLoaded, isOwner, err := tabledef.TableDefinition{Store: a.store}.ReadProgress(ctx, a.connection)
 	a.installer.KeepsPartitions = isOwner
+	a.installer.CacheObjects()
 	if err == nil {
 		err = a.installer.RenameConstraints(ctx)
 	}

@@ -32,8 +32,9 @@ func listStores(sides []writeSide) (stores []*meta.Store) {
 
 func (m Migrator) listWriteSides(ctx context.Context) ([]writeSide, error) {
 	sides := make([]writeSide, len(m.cluster.Shards))
-	err := meta.ForEachStore(m.cluster.Shards, func(i int, store *meta.Store) error {
-		return meta.IgnoreNotInstalled(store.Binder.ConnectMetadata(ctx, store.Pools.Sink, func(connection *pgx.Conn, _ *meta.Binding) error {
+	err := forEachByDatabase(m.cluster.Shards, func(i int, store *meta.Store) error {
+		pool := store.FirstInDatabase.Pools.Sink
+		return meta.IgnoreNotInstalled(store.Binder.ConnectMetadata(ctx, pool, func(connection *pgx.Conn, _ *meta.Binding) error {
 			if _, isOwner, err := (tabledef.TableDefinition{Store: store}).ReadProgress(ctx, connection); !isOwner {
 				return err
 			}
@@ -87,12 +88,16 @@ func (a *alteration) readObjectBlueprint(ctx context.Context) (*pgddl.Blueprint,
 }
 
 func checkBlueprintOnSides(ctx context.Context, sides []writeSide, blueprint *pgddl.Blueprint, plan changePlan, sourceCount int64) error {
-	return meta.ForEachStore(sides, func(index int, side writeSide) error {
-		// The shards of a database share those objects.
+	// The shards of a database share its roles and routines.
+	firsts := listFirstInDatabases(listStores(sides))
+	return forEachByDatabase(listStores(sides), func(index int, store *meta.Store) error {
 		own := plan
-		own.changesObjects = plan.changesObjects &&
-			!slices.ContainsFunc(sides[:index], func(earlier writeSide) bool { return earlier.FirstInDatabase == side.FirstInDatabase })
-		return side.checkBlueprint(ctx, blueprint, own, sourceCount)
+		if !slices.Contains(firsts, store) {
+			if own = (changePlan{}); !blueprint.UsesRelations() && sides[index].migrationCount <= sourceCount {
+				return nil
+			}
+		}
+		return sides[index].checkBlueprint(ctx, blueprint, own, sourceCount)
 	})
 }
 

@@ -55,25 +55,35 @@ func waitForLockHolders(ctx context.Context, stores []*meta.Store, timeout time.
 
 func waitForOtherLockHolders(ctx context.Context, stores []*meta.Store, timeout time.Duration, ownProcessID uint32) ([]*lockHolder, error) {
 	const pollInterval = 50 * time.Millisecond
-	holders, deadline := make([]*lockHolder, len(stores)), time.Now().Add(timeout)
-	err := meta.ForEachStore(stores, func(i int, s *meta.Store) error {
-		var transactions []string
-		for holder := (&lockHolder{store: s}); ; {
-			err := s.Pools.Connect(ctx, s.Pools.Sink, func(connection *pgx.Conn) error {
-				return connection.QueryRow(ctx, lockHoldersQuery, s.ListTableNames(), transactions, ownProcessID).
-					Scan(&transactions, &holder.processID)
-			})
-			if err != nil || len(transactions) == 0 {
-				return err
-			}
-			if time.Now().After(deadline) {
-				holders[i] = holder
+	// transactions is nil for a store before its first query.
+	holders, transactions := make([]*lockHolder, len(stores)), make([][]string, len(stores))
+	for index, store := range stores {
+		holders[index] = &lockHolder{store: store}
+	}
+	for deadline := (time.Time{}); ; {
+		isLast := !deadline.IsZero() && time.Now().After(deadline)
+		err := forEachByDatabase(stores, func(i int, s *meta.Store) error {
+			if holders[i] == nil {
 				return nil
 			}
-			if err := wait.SleepOrFail(ctx, pollInterval); err != nil {
-				return err
+			err := connectInDatabase(ctx, s, func(connection *pgx.Conn) error {
+				return connection.QueryRow(ctx, lockHoldersQuery, s.ListTableNames(), transactions[i], ownProcessID).
+					Scan(&transactions[i], &holders[i].processID)
+			})
+			if len(transactions[i]) == 0 {
+				holders[i] = nil
 			}
+			return err
+		})
+		remaining := slices.DeleteFunc(slices.Clone(holders), func(holder *lockHolder) bool { return holder == nil })
+		if err != nil || len(remaining) == 0 || isLast {
+			return remaining, err
 		}
-	})
-	return slices.DeleteFunc(holders, func(holder *lockHolder) bool { return holder == nil }), err
+		if deadline.IsZero() {
+			deadline = time.Now().Add(timeout)
+		}
+		if err := wait.SleepOrFail(ctx, pollInterval); err != nil {
+			return nil, err
+		}
+	}
 }

@@ -100,6 +100,11 @@ SET search_path = pg_catalog {text_settings} AS $body$
       FROM pg_policy WHERE polrelid = c.oid
     UNION ALL SELECT (relrowsecurity, relforcerowsecurity)::text
     UNION ALL SELECT privilege::text FROM aclexplode(relacl) privilege WHERE grantee <> relowner
+    UNION ALL SELECT format('partition %I %s', relname, pg_get_expr(relpartbound, oid))
+      FROM {meta}.list_partition_tree(root) JOIN pg_class ON oid = relation WHERE link <> 'root'
+    UNION ALL SELECT format('routine %s %s', p.oid::regprocedure, hashtext(prosrc))
+      FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+      WHERE table_number = 0 AND p.oid >= 16384 AND probin IS NULL AND nspname !~ '^(tablesplit_|pg_temp)'
   ) found(property) WHERE c.oid = root
 $body$;
 
@@ -122,6 +127,14 @@ CREATE OR REPLACE FUNCTION {meta}.is_script_reverted(hash bytea) RETURNS boolean
     AND CASE WHEN new_properties <@ old_properties THEN ARRAY(SELECT unnest(old_properties) EXCEPT SELECT unnest(new_properties)) <@ properties
         AND NOT old_properties <@ new_properties
       ELSE NOT ARRAY(SELECT unnest(new_properties) EXCEPT SELECT unnest(old_properties)) && properties END)
+$body$;
+
+-- Returns a property that a script added and that the table has lost, or the reverse, or NULL.
+CREATE OR REPLACE FUNCTION {meta}.find_reverted_property(hash bytea) RETURNS text LANGUAGE sql STABLE AS $body$
+  SELECT min(property) FROM {meta}.script_effect, {meta}.list_properties() properties, LATERAL (
+    (SELECT unnest(new_properties) EXCEPT SELECT unnest(old_properties) EXCEPT SELECT unnest(properties))
+    UNION (SELECT unnest(old_properties) INTERSECT SELECT unnest(properties) EXCEPT SELECT unnest(new_properties))
+  ) reverted(property) WHERE script_hash = hash
 $body$;
 
 -- Accepts the table's present definition. Unlike resume_stream(), it keeps the slot if the log can be replayed under that

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
@@ -48,9 +49,9 @@ func listLostRights(encodedBefore, encodedAfter string) (lost []string, err erro
 	return lost, err
 }
 
-// requireNoRight returns Refused if the server of w is not the source's, and has one of lostRights.
-func (w writeSide) requireNoRight(ctx context.Context, lostRights []string, sourceServerID string) error {
-	return w.Pools.Connect(ctx, w.Pools.Sink, func(connection *pgx.Conn) error {
+// requireNoRight returns Refused if the server of the write side w is not the source's, and has one of lostRights.
+func requireNoRight(ctx context.Context, w *meta.Store, lostRights []string, sourceServerID string) error {
+	return connectInDatabase(ctx, w, func(connection *pgx.Conn) error {
 		var encoded, serverID string
 		err := connection.QueryRow(ctx, w.Expand("SELECT {meta}.encode_role_rights(), "+serverIDColumn)).Scan(&encoded, &serverID)
 		if err != nil || serverID == sourceServerID {

@@ -27,8 +27,8 @@ const viewColumnsQuery = `SELECT $1::text, ev_class::regclass::text,
 func (m Migrator) listViewColumns(ctx context.Context) ([]viewColumn, error) {
 	stores := m.listFollowers()
 	columns := make([][]viewColumn, len(stores))
-	err := meta.ForEachStore(stores, func(i int, s *meta.Store) error {
-		return s.Pools.Connect(ctx, s.Pools.Sink, func(connection *pgx.Conn) (err error) {
+	err := forEachByDatabase(stores, func(i int, s *meta.Store) error {
+		return connectInDatabase(ctx, s, func(connection *pgx.Conn) (err error) {
 			columns[i], err = pgtable.QueryStructs[viewColumn](ctx, connection, viewColumnsQuery,
 				s.Name, s.ListTableNames(), s.HasLog())
 			return err

@@ -97,8 +97,8 @@ func (m Migrator) pauseWrites(ctx context.Context, stores []*meta.Store) (p *wri
 
 // execute runs statement on each store. It returns errNoRow, unless that is nil, if the statement changes nothing in one.
 func (p *writePause) execute(ctx context.Context, statement string, errNoRow error, arguments ...any) error {
-	return meta.ForEachStore(p.stores, func(_ int, store *meta.Store) error {
-		return store.Pools.Connect(ctx, store.Pools.Sink, func(connection *pgx.Conn) error {
+	return forEachByDatabase(p.stores, func(_ int, store *meta.Store) error {
+		return connectInDatabase(ctx, store, func(connection *pgx.Conn) error {
 			result, err := connection.Exec(ctx, store.Expand(statement), arguments...)
 			if err == nil && result.RowsAffected() == 0 {
 				return errNoRow

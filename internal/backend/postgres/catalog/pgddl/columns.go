@@ -67,6 +67,7 @@ func (i *Installer) AlterColumns(
 		}
 	}
 	if len(statements) > preparationCount {
+		i.ownObjects = nil
 		_, err = i.Connection.Exec(ctx, i.resolveSchema(strings.Join(statements, ";\n")))
 	}
 	return err

@@ -29,6 +29,9 @@ type Installer struct {
 	// isRehearsal means that SequenceRanges is arbitrary, because the source has no limits yet.
 	isRehearsal bool
 	refusals    []refusal
+	// ownObjects is the last result of readTableObjects while isCaching. Whatever changes a table resets it.
+	ownObjects []object
+	isCaching  bool
 	// replacedNames has the objects that DropObsoleteObjects has dropped, and that have a successor.
 	replacedNames []string
 }
@@ -242,6 +245,7 @@ func (i *Installer) planIndexBuilds(ctx context.Context, builds []indexBuild, is
 // attempt runs the statements of an object. It returns only the errors that a retry could avoid.
 func (i *Installer) attempt(ctx context.Context, subject *object, statements ...string) error {
 	hasSavepoint := i.isInTransaction()
+	i.ownObjects = nil
 	if hasSavepoint {
 		statements = []string{"SAVEPOINT object;\n" + strings.Join(statements, ";\n") + ";\nRELEASE object"}
 	}
@@ -349,7 +353,14 @@ func (i *Installer) readTableOIDs(ctx context.Context) (oids []uint32, err error
 	return oids, err
 }
 
+// CacheObjects precedes the steps of an alteration, of which few change anything. Each would read the table's objects,
+// which takes most of the time for which the streams wait. The Installer must not be used after that transaction.
+func (i *Installer) CacheObjects() { i.isCaching = true }
+
 func (i *Installer) readTableObjects(ctx context.Context) (objects []object, err error) {
+	if i.ownObjects != nil {
+		return i.ownObjects, nil
+	}
 	oids, err := i.readTableOIDs(ctx)
 	if err != nil {
 		return nil, err
@@ -361,5 +372,8 @@ func (i *Installer) readTableObjects(ctx context.Context) (objects []object, err
 		i.rewriteOwnObjects(objects)
 		return i.alignExpressions(ctx, i.Blueprint.tableObjects, objects)
 	})
+	if i.isCaching && err == nil {
+		i.ownObjects = objects
+	}
 	return objects, err
 }

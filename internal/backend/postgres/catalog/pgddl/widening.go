@@ -43,6 +43,7 @@ func (i *Installer) WidenColumns(ctx context.Context, actual *pgtable.Table) err
 	if len(clauses) == 0 {
 		return nil
 	}
+	i.ownObjects = nil
 	return pgtable.WithPortableOutput(ctx, i.Connection, func() error {
 		type columnUser struct{ Drop, Restoration string }
 		users, err := pgtable.QueryStructs[columnUser](ctx, i.Connection, columnUsersQuery, actual.OID, names)
