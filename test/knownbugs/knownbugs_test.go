@@ -4,9 +4,11 @@ package knownbugs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 )
@@ -18,11 +20,31 @@ const (
 	scriptTimeout   = 10 * time.Minute
 )
 
-// knownBug is a script in testdata that shows an open bug. Its fix replaces it with an ordinary test.
-type knownBug struct {
-	script string
-	// dependsOnTiming means that the script can pass although the bug is open.
-	dependsOnTiming bool
+// bugVerdict tells a bug from an uncaught exception, for which Python also exits with bugExitCode.
+var bugVerdict = regexp.MustCompile(`(?m)^BUG\b`)
+
+type outcome string
+
+const (
+	outcomeRight       outcome = "the system is right"
+	outcomeBug         outcome = "the bug shows"
+	outcomeFailedSetup outcome = "the set-up failed"
+)
+
+func classifyOutcome(exitCode int, output []byte) outcome {
+	switch {
+	case exitCode == 0:
+		return outcomeRight
+	case exitCode == bugExitCode && bugVerdict.Match(output):
+		return outcomeBug
+	}
+	return outcomeFailedSetup
+}
+
+func TestUncaughtExceptionIsNoBug(t *testing.T) {
+	if actual := classifyOutcome(bugExitCode, []byte("ModuleNotFoundError: No module named 'harness'")); actual != outcomeFailedSetup {
+		t.Errorf("the outcome is %q, expected %q", actual, outcomeFailedSetup)
+	}
 }
 
 func buildExecutable(t *testing.T, flags ...string) string {
@@ -47,39 +69,56 @@ func runProgram(t *testing.T, timeout time.Duration, program string, arguments .
 	return command.ProcessState.ExitCode(), output
 }
 
-func TestKnownBugsFailAsExpected(t *testing.T) {
+// prepareScripts sets the scripts' environment, and returns their first argument.
+func prepareScripts(t *testing.T) (executable string) {
 	if _, err := exec.LookPath("initdb"); err != nil {
 		t.Skip(err)
 	}
-	if err := exec.Command("/usr/bin/python3", "-c", "import psycopg").Run(); err != nil {
-		t.Skip("psycopg is not installed: ", err)
+	if err := exec.Command("/usr/bin/python3", "-c", "import asyncpg, psycopg").Run(); err != nil {
+		t.Skip("asyncpg or psycopg is not installed: ", err)
 	}
-	executable := buildExecutable(t)
 	root, err := filepath.Abs("../..")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Setenv("CHECKOUT", root)
 	t.Setenv("PYTHONDONTWRITEBYTECODE", "1")
-	for _, bug := range knownBugs {
-		t.Run(bug.script, func(t *testing.T) { requireFailure(t, bug, executable) })
+	return buildExecutable(t)
+}
+
+func TestKnownBugsFailAsExpected(t *testing.T) {
+	executable := prepareScripts(t)
+	for _, script := range deterministicBugs {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			requireBug(t, script, executable)
+		})
 	}
 }
 
-func requireFailure(t *testing.T, bug knownBug, executable string) {
-	for attemptCount := 1; ; attemptCount++ {
-		switch exitCode, output := runProgram(t, scriptTimeout, filepath.Join("testdata", bug.script), executable); {
-		case exitCode == bugExitCode:
-			t.Logf("expected failure:\n%s", output)
-		case exitCode == 0 && bug.dependsOnTiming:
-			t.Log("the bug did not show in this run")
-		case exitCode == 0:
-			t.Errorf("the script passed, expected it to show the bug; replace it with a test of the fix:\n%s", output)
-		case attemptCount < maxAttemptCount:
-			continue
-		default:
-			t.Errorf("the set-up failed %d times, last with exit code %d:\n%s", attemptCount, exitCode, output)
+func TestMigrationOfAFunctionsParametersReachesTheShards(t *testing.T) {
+	requireOutcome(t, outcomeRight, "upgrade/migration-skips-shards.py", prepareScripts(t))
+}
+
+// requireBug fails unless script shows its bug, and passes without the trigger. A fix replaces it with an ordinary test.
+func requireBug(t *testing.T, script, executable string) {
+	requireOutcome(t, outcomeBug, script, executable)
+	requireOutcome(t, outcomeRight, script, executable, "--control")
+}
+
+func requireOutcome(t *testing.T, expected outcome, script string, arguments ...string) {
+	var failures string
+	for range maxAttemptCount {
+		exitCode, output := runProgram(t, scriptTimeout, filepath.Join("testdata", script), arguments...)
+		actual := classifyOutcome(exitCode, output)
+		if actual == expected {
+			t.Logf("%s with flags %q:\n%s", actual, arguments[1:], output)
+			return
 		}
-		return
+		failures += fmt.Sprintf("%s, with exit code %d:\n%s", actual, exitCode, output)
+		if actual != outcomeFailedSetup {
+			break
+		}
 	}
+	t.Errorf("expected that %s with flags %q, but %s", expected, arguments[1:], failures)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // failedRuns are arguments of `tablesplit bench --workload` with which a run has stalled or broken a time bound.
-// Most need a saturated machine, so they are not in CI, and each can pass.
+// Most need a saturated machine, so they are not in CI.
 var failedRuns = map[string]string{
 	"OpenSearch lags or times out":     "check/postgresql-opensearch.yaml --seed 93003 --store postgresql --search opensearch",
 	"slow writes on PostgreSQL":        "postgresql-sql.yaml --store postgresql",
@@ -32,7 +32,7 @@ func TestOverloadedRunsFailAsExpected(t *testing.T) {
 			case bugExitCode:
 				t.Logf("expected failure:\n%s", output)
 			case 0:
-				t.Log("the bug did not show in this run")
+				t.Errorf("the run is valid, expected it to show the bug:\n%s", output)
 			default:
 				t.Errorf("bench exited with %d:\n%s", exitCode, output)
 			}
