@@ -65,6 +65,9 @@ Binding the transaction to the source would refuse its later writes on a shard, 
 and all but one are released once the transaction has its side. A first `set_config` with constants still takes none: it begins
 every transaction of an application with row-level security, which would then wait for the streams and for every database.
 
+My first version broke the random sessions: one had set a role that only the source has, and the replay of that setting on a shard
+ended it. A session with such a setting now takes only the source's snapshot, and a database that rejects the session is left out.
+
 ## Measured
 
 One client on 4 cores of a busy 32-core VM, with PostgreSQL 18 and 4 shards on the same cores. Each cell has the range of three medians,

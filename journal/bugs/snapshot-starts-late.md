@@ -6,5 +6,5 @@
 - **Fix:** Such a query takes a snapshot in every database with a write side, and in the source after a wait for the total tables.
   `SET TRANSACTION SNAPSHOT` binds the transaction to the source.
 - **Cost:** That wait, and two round trips and a connection for each database, for those transactions only.
-- **Not fixed:** A first `set_config` with constants takes no snapshot. See [the design](../proxy-commits.md).
+- **Not fixed:** A first `set_config` with constants takes no snapshot, and a session under `SET ROLE` takes only the source's. See [the design](../proxy-commits.md).
 - **Test:** `go test ./test/proxy -run CommitsApply/snapshot`.

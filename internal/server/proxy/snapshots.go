@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
@@ -37,20 +38,34 @@ func (s *session) takeEverySnapshot() error {
 	targets := []destination{{side: s.proxy.sourceSide}}
 	for _, d := range s.proxy.databases[1:] {
 		index := slices.IndexFunc(d.sides, func(member *side) bool { return s.routing.ownership.IsCutOver(member.shard) })
-		if index >= 0 {
+		if index >= 0 && !s.namesSourceObject() {
 			targets = append(targets, destination{
 				side: d.sides[index], referenceUse: s.findReferenceUse(&route.Plan{Flags: route.ReadsShard}),
 			})
 		}
 	}
 	for _, target := range targets {
-		if _, err := s.runQuery(target, "SELECT"); err != nil {
+		_, err := s.runQuery(target, "SELECT")
+		if _, isRejected := errors.AsType[statementError](err); isRejected && !target.side.isSource() {
+			// The session cannot use that database, and may not need it.
+			continue
+		}
+		if err != nil {
 			return err
 		}
 		s.server.part.keepsSnapshot = true
 	}
 	s.routing.transaction.hasEverySnapshot = true
 	return nil
+}
+
+// namesSourceObject reports whether a setting of the session names something that a shard's server may lack. A failed
+// replay would end the session, although it may use only the source.
+func (s *session) namesSourceObject() bool {
+	return slices.ContainsFunc(s.state.settings.settings, func(current setting) bool {
+		return current.kind == authorizationSetting || current.kind == roleSetting && current.value != "none" ||
+			current.name == "default_text_search_config"
+	})
 }
 
 // releaseUnusedSnapshots precedes a statement. It ends the parts of takeEverySnapshot once the transaction has its side.

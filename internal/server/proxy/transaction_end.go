@@ -49,7 +49,8 @@ func (s *session) endTransaction(isCommit bool) error {
 			return nil
 		}
 		s.activate(s.routing.parked[index])
-		if isCommit {
+		// A part that has only a snapshot need not run the log.
+		if part := &s.server.part; isCommit && (part.hasState || !part.keepsSnapshot || s.server.database.isSource()) {
 			if err := s.commitPart(); err != nil {
 				return err
 			}
