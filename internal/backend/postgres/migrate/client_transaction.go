@@ -119,6 +119,13 @@ func (t *ClientTransaction) PrepareTableLock(ctx context.Context, awaitNoCommand
 	if err := awaitNoCommand(ctx); err != nil {
 		return err
 	}
+	if t.before == nil {
+		// Another transaction's DDL may have kept it from being read, and the statement would wait for that too.
+		t.beforeErr = conn.RetryWhileLocked(ctx, func() (err error) {
+			t.before, err = t.definitions.get(ctx, t.Migrator, 0)
+			return err
+		})
+	}
 	var err error
 	if t.writeSides, err = t.listWriteSides(ctx); err == nil {
 		err = requireNoLockHolder(ctx, listStores(t.writeSides), conn.LockRetryTimeout)

@@ -47,22 +47,24 @@ type definition struct {
 type definitionCache struct {
 	reads singleflight.Group
 	last  atomic.Pointer[definition]
+	// lastFailure is nil after a read that has succeeded.
+	lastFailure atomic.Pointer[readFailure]
 }
 
-// get returns a definition that was current at most maxAge before the call. Unless maxAge is 0, it returns an error
-// rather than wait for a table's lock.
+type readFailure struct {
+	err  error
+	time time.Time
+}
+
+// get returns a definition that was current at most maxAge before the call. The read waits only briefly for a table's
+// lock. Unless maxAge is 0, a recent error is returned again, so that few statements wait even that long.
 func (c *definitionCache) get(ctx context.Context, m Migrator, maxAge time.Duration) (*definition, error) {
-	const briefTimeout = 250 * time.Millisecond
-	oldestTime := time.Now().Add(-maxAge)
-	if maxAge > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, briefTimeout)
-		defer cancel()
-	}
-	for {
-		last := c.last.Load()
-		if last != nil && !last.readTime.Before(oldestTime) {
+	for oldestTime := time.Now().Add(-maxAge); ; {
+		if last := c.last.Load(); last != nil && !last.readTime.Before(oldestTime) {
 			return last, nil
+		}
+		if failed := c.lastFailure.Load(); failed != nil && time.Since(failed.time) < 5*maxAge {
+			return nil, failed.err
 		}
 		select {
 		case result := <-c.reads.DoChan("", func() (any, error) { return nil, c.refresh(m) }):
@@ -75,7 +77,12 @@ func (c *definitionCache) get(ctx context.Context, m Migrator, maxAge time.Durat
 	}
 }
 
-func (c *definitionCache) refresh(m Migrator) error {
+func (c *definitionCache) refresh(m Migrator) (err error) {
+	defer func() {
+		if c.lastFailure.Store(nil); err != nil {
+			c.lastFailure.Store(&readFailure{err, time.Now()})
+		}
+	}()
 	ctx, cancel := context.WithTimeout(m.cluster.Total.Lifetime, time.Minute)
 	defer cancel()
 	if last := c.last.Load(); last != nil {
