@@ -13,7 +13,7 @@
   reserved when a commit is decoded, so a lagging sink can have a lost cursor and still lack commits that the restored
   server has. With a standby that had all of 20,000 inserts, the total table took over and the repair left 1,386.
   Neither table contains the other in general, and only the application can merge them.
-- **Not saved:** held rows, and the writes of an epoch that both servers have lost.
+- **Not saved at first:** [held rows, and the writes of an epoch that both servers have lost](postgresql-discards-unsaved-writes.md).
 
 ## Why no safe fix is left
 

@@ -155,10 +155,7 @@ func (c *Cluster) Prepare(ctx context.Context, topology *change.Topology) error 
 			others = append(others, state)
 		}
 	}
-	if c.Total != nil {
-		_, _ = meta.DetectClients(ctx, c.base.Total) // The source's installation reports an error.
-	}
-	return meta.ForEachStore(c.tables, func(_ int, prepared *table) error {
+	prepareTable := func(_ int, prepared *table) error {
 		return conn.RetryWhileLocked(ctx, func() error {
 			if log := prepared.base.Options.Log; log >= 0 {
 				if err := c.Shards[log].confirmer.RemoveUnusedShard(ctx); err != nil {
@@ -171,5 +168,14 @@ func (c *Cluster) Prepare(ctx context.Context, topology *change.Topology) error 
 			}
 			return prepared.SynchronizeDefinition(ctx)
 		})
-	})
+	}
+	if c.Total == nil {
+		return meta.ForEachStore(c.tables, prepareTable)
+	}
+	_, _ = meta.DetectClients(ctx, c.base.Total) // The source's installation reports an error.
+	// The shards take their first epoch from the source.
+	if err := prepareTable(0, c.tables[0]); err != nil {
+		return err
+	}
+	return meta.ForEachStore(c.tables[1:], prepareTable)
 }

@@ -68,6 +68,9 @@ func (s *Service) serveRebuild(ctx context.Context, principal, name string) (adm
 	}); err != nil {
 		return admin.Empty{}, err
 	}
+	if err := requireSavedWrites(ctx, targets, repairWaitTimeout); err != nil {
+		return admin.Empty{}, err
+	}
 	if err := s.saveBeforeRebuild(ctx, targets, coordinator.GetPacer()); err != nil {
 		return admin.Empty{}, err
 	}
@@ -82,6 +85,12 @@ func (s *Service) serveAbort(ctx context.Context, principal string, _ admin.Empt
 	if active := s.getState().GetOperation(); active == nil || active.Kind != lifecycle.KindAbort {
 		if err := s.requireTotalOwnsAll(ctx); err != nil {
 			return admin.Empty{}, err
+		}
+		// Without a split, no repair would run.
+		if s.getState().IsStarted {
+			if err := requireSavedWrites(ctx, s.Topology.Targets, repairWaitTimeout); err != nil {
+				return admin.Empty{}, err
+			}
 		}
 	}
 	return admin.Empty{}, s.runOperation(ctx, lifecycle.Operation{Kind: lifecycle.KindAbort}, principal, "")

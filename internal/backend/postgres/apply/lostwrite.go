@@ -35,6 +35,8 @@ type logLoss struct {
 	floor change.Version
 	// jumps is empty if nothing was lost.
 	jumps []meta.Jump
+	// keptEpoch, unless 0, is the write side's epoch before it lost a handoff together with the shard's other table.
+	keptEpoch uint32
 	// lacksTombstones means that the sink has collected tombstones of lost positions.
 	lacksTombstones bool
 	// isWholeLog means that the source is from before the split, and so can also lack rows that the copy brought.
@@ -43,6 +45,13 @@ type logLoss struct {
 
 func (l *logLoss) contains(position uint64) bool {
 	return slices.ContainsFunc(l.jumps, func(j meta.Jump) bool { return j.Start < position && position < j.End })
+}
+
+func (l *logLoss) containsVersion(version change.Version) bool {
+	if version.Epoch == l.epoch || l.keptEpoch != 0 && version.Epoch == l.keptEpoch {
+		return l.contains(version.Position)
+	}
+	return l.keptEpoch != 0 && l.keptEpoch < version.Epoch && version.Epoch < l.epoch
 }
 
 // HasLostTotalCursor reports whether state's cursor in the total log is within jumps, which are those of that log.
@@ -97,14 +106,16 @@ func (l *lostWriteTable) queueSave(ctx context.Context, t *meta.Transaction, row
 	for _, row := range candidates {
 		loss, version := losses[row.Shard], versions.Get(row.Key, false)
 		value, isLive := values[string(row.Key)]
-		isLost := version.Epoch == loss.epoch && loss.contains(version.Position)
+		isLost := loss.containsVersion(version)
+		// A copy that began at a lost position has brought lost writes without their versions.
+		mayBeLost := isPatch && version.IsZero() && (loss.lacksTombstones || loss.isWholeLog)
 		switch {
 		case isLive != row.Deleted && bytes.Equal(value, row.Value):
-		case isLive && (isLost || loss.isWholeLog && isPatch && version.IsZero()):
+		case isLive && (isLost || mayBeLost):
 			puts = append(puts, row.Key)
 		case isLost:
 			deletes = append(deletes, row.Key)
-		case !isLive && isPatch && version.IsZero() && (loss.lacksTombstones || loss.isWholeLog):
+		case mayBeLost:
 			// The sink may instead have missed the row's insert.
 			possibleDeletes = append(possibleDeletes, row.Key)
 		}
@@ -130,29 +141,61 @@ func (l *lostWriteTable) getLoss(ctx context.Context, t *meta.Transaction, shard
 	if loss, isKnown := cached.(*logLoss); isKnown && loss.epoch == shard.Epoch && loss.floor == shard.Floor {
 		return loss, nil
 	}
-	type gap struct{ Cursor, Floor uint64 }
-	gaps, err := pgtable.QueryStructs[gap](ctx, t.Connection,
-		l.store.Expand("SELECT cursor_position, floor_position FROM {meta}.log_gap WHERE shard = $1 AND epoch = $2"), shard.Shard, shard.Epoch)
+	loss, err := l.readLoss(ctx, t.Connection, shard)
+	if err == nil {
+		l.losses.Store(shard.Shard, loss)
+	}
+	return loss, err
+}
+
+// logGap is a row of log_gap.
+type logGap struct {
+	Epoch         uint32
+	Cursor, Floor uint64
+}
+
+// readLoss compares the gaps of the shard's last repair with the write side's log.
+func (l *lostWriteTable) readLoss(ctx context.Context, connection *pgx.Conn, shard *change.ShardState) (*logLoss, error) {
+	gaps, err := pgtable.QueryStructs[logGap](ctx, connection,
+		l.store.Expand("SELECT epoch, cursor_position, floor_position FROM {meta}.log_gap WHERE shard = $1"), shard.Shard)
 	loss := &logLoss{epoch: shard.Epoch, floor: shard.Floor}
-	if err == nil && len(gaps) > 0 {
+	isInOtherEpoch := func(g logGap) bool { return g.Epoch != shard.Epoch }
+	if err == nil && !l.store.HasLog() && slices.ContainsFunc(gaps, isInOtherEpoch) {
+		loss.keptEpoch, err = l.readKeptEpoch(ctx, shard)
+	}
+	if gaps = slices.DeleteFunc(gaps, isInOtherEpoch); err == nil && (len(gaps) > 0 || loss.keptEpoch != 0) {
 		loss.jumps, err = l.readJumps(ctx, shard)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(gaps, func(g gap) bool { return loss.contains(g.Cursor) }) {
+	if loss.keptEpoch == 0 && !slices.ContainsFunc(gaps, func(g logGap) bool { return loss.contains(g.Cursor) }) {
 		loss.jumps = nil
 	}
-	loss.lacksTombstones = slices.ContainsFunc(gaps, func(g gap) bool { return loss.contains(g.Floor) })
+	loss.lacksTombstones = slices.ContainsFunc(gaps, func(g logGap) bool { return loss.contains(g.Floor) })
 	loss.isWholeLog = change.OwnerLog(shard.Shard, shard.Epoch) == change.TotalLog && len(loss.jumps) > 0 &&
-		loss.jumps[0].Start == meta.FirstTotalPosition && slices.ContainsFunc(gaps, func(g gap) bool { return g.Cursor < loss.jumps[0].End })
-	l.losses.Store(shard.Shard, loss)
+		loss.jumps[0].Start == meta.FirstTotalPosition && slices.ContainsFunc(gaps, func(g logGap) bool { return g.Cursor < loss.jumps[0].End })
 	return loss, nil
+}
+
+// readKeptEpoch returns logLoss.keptEpoch.
+func (l *lostWriteTable) readKeptEpoch(ctx context.Context, shard *change.ShardState) (epoch uint32, err error) {
+	owner := findLogStore(l.store, change.OwnerLog(shard.Shard, shard.Epoch))
+	if owner == nil {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, meta.PeerTimeout)
+	defer cancel()
+	err = owner.Binder.ConnectMetadata(ctx, owner.Pools.Application, func(connection *pgx.Conn, _ *meta.Binding) error {
+		const query = "SELECT coalesce(min(kept_epoch), 0) FROM {meta}.lost_epoch WHERE shard = $1 AND next_epoch = $2"
+		return connection.QueryRow(ctx, owner.Expand(query), shard.Shard, shard.Epoch).Scan(&epoch)
+	})
+	return epoch, err
 }
 
 // readJumps returns the jumps of the shard's write side in ascending order, or none if that is not in PostgreSQL.
 func (l *lostWriteTable) readJumps(ctx context.Context, shard *change.ShardState) ([]meta.Jump, error) {
-	owner := l.findOwner(shard)
+	owner := findLogStore(l.store, change.OwnerLog(shard.Shard, shard.Epoch))
 	if owner == nil {
 		return nil, nil
 	}
@@ -174,15 +217,16 @@ func ReadJumps(ctx context.Context, owner *meta.Store) (jumps []meta.Jump, err e
 	return jumps, err
 }
 
-func (l *lostWriteTable) findOwner(shard *change.ShardState) *meta.Store {
-	total := l.store
+// findLogStore returns the store that has log in the split of s, or nil if that is not in PostgreSQL.
+func findLogStore(s *meta.Store, log change.LogID) *meta.Store {
+	total := s
 	if total.Options.Log != change.TotalLog {
 		total = total.Options.Source
 	}
-	if total == nil || change.OwnerLog(shard.Shard, shard.Epoch) == change.TotalLog {
+	if total == nil || log == change.TotalLog {
 		return total
 	}
-	return total.Peers.GetPeer(shard.Shard)
+	return total.Peers.GetPeer(int(log))
 }
 
 // QueueProblemRead sets problem if the table has a row.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -29,6 +30,8 @@ type Sink struct {
 	triggerFiredAt atomic.Int64
 	// batchDelay is the first result of GetBatchDelay.
 	batchDelay atomic.Int64
+	// wideBindings has, by log, the last *meta.Binding that has passed requireWideColumns.
+	wideBindings sync.Map
 	// partPermits leaves half of the pool to the other logs and the handoffs, however many logs have large transactions.
 	partPermits *semaphore.Weighted
 	// PrepareTotalJoin, unless nil, precedes a Join of the total log. Its result runs if the cursor moves to position.
@@ -76,6 +79,9 @@ func (k *Sink) Join(ctx context.Context, join *change.Join) (result change.Batch
 		if err := (tabledef.TableDefinition{Store: s}).InvalidateIfAltered(ctx, t); err != nil {
 			return err
 		}
+		if err := requireWideColumns(ctx, s, t.Connection, join.Log); err != nil {
+			return err
+		}
 		before := t.State.Clone()
 		result, err = t.State.ApplyJoin(join)
 		// A held row may have been deleted in the gap, and the repair compares only the table.
@@ -89,6 +95,9 @@ func (k *Sink) Join(ctx context.Context, join *change.Join) (result change.Batch
 				invalidated = append(invalidated, shard.Shard)
 				k.LostWrites.queueGap(t.Batch, before, &before.Shards[i])
 			}
+		}
+		if err := k.queueHeldRowSave(ctx, t, invalidated); err != nil {
+			return err
 		}
 		queueHeldShardRemoval(t.Batch, s, invalidated)
 		if voided := t.State.TakeVoidedReceipts(); len(voided) > 0 {
@@ -107,11 +116,19 @@ func (k *Sink) Join(ctx context.Context, join *change.Join) (result change.Batch
 func (k *Sink) Apply(ctx context.Context, batch *change.Batch) (result change.BatchResult, err error) {
 	shards, mode := listLogShards(k.store, batch.Log), writeMode{}
 	modify := func(w *rowWriter) (err error) {
+		if err := k.requireWideBinding(ctx, batch.Log, w.Transaction); err != nil {
+			return err
+		}
 		result, err = k.applyBatch(ctx, w, batch)
 		return err
 	}
 	if !slices.ContainsFunc(batch.Records, func(record change.Record) bool { return record.IsHandoff() }) {
-		err = k.attemptUpdate(ctx, k.store.States.UpdateSpeculatively, shards, mode, modify)
+		err = k.attemptUpdate(ctx, k.store.States.UpdateSpeculatively, shards, mode, func(w *rowWriter) error {
+			if !k.isKnownToBeWide(batch.Log, w.Binding) {
+				return meta.ErrMisspeculated
+			}
+			return modify(w)
+		})
 		// A binding that is out of date can also make the server reject a row.
 		if !mode.adaptTo(err) && !errors.Is(err, meta.ErrMisspeculated) && !conn.IsRejectedRow(err) {
 			return result, err

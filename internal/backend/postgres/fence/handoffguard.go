@@ -206,6 +206,11 @@ func (g *HandoffGuard) inspectTotal(ctx context.Context, plan *cutoverPlan, rela
 			return err
 		}
 		plan.problems.Add(s.Name, sequenceProblems)
+		overlaps, err := tabledef.ListOverlaps(ctx, s, connection)
+		if err != nil {
+			return err
+		}
+		plan.problems.Add(s.Name, overlaps)
 		plan.unrelaxed, err = tabledef.RelaxedConstraints{Store: s}.ListUnrelaxed(ctx, connection, group)
 		if relaxes {
 			plan.problems.Add(s.Name, tabledef.CheckConstraintOwners(plan.unrelaxed, connection.Config().User))

@@ -10,44 +10,6 @@ CREATE OR REPLACE FUNCTION {meta}.list_foreign_keys(related regclass DEFAULT NUL
   SELECT * FROM ({foreign_keys}) found WHERE related IS NULL OR related::oid IN (child_root, parent_root)
 $body$;
 
--- On a shard, refuses a write to a reference table. On the source, refuses to take away a referenced key unless this
--- side has every row that could refer to it, which it then keeps until the transaction ends.
-CREATE OR REPLACE FUNCTION {meta}.guard_reference() RETURNS trigger LANGUAGE plpgsql AS $body$
-BEGIN
-  IF {is_shard} AND current_setting('session_replication_role') <> 'replica' THEN
-    RAISE 'table % is a reference table, and is read-only on a shard', TG_RELID::regclass
-      USING ERRCODE = 'read_only_sql_transaction', HINT = 'Send the write to the source.';
-  ELSIF NOT {is_shard} AND EXISTS (SELECT FROM {meta}.list_foreign_keys(TG_RELID), unnest(parent_columns) column_name
-    WHERE parent_root = TG_RELID AND to_jsonb(OLD) -> column_name IS DISTINCT FROM to_jsonb(NEW) -> column_name) THEN
-    BEGIN
-      PERFORM {meta}.check_shard({meta}.all_shards());
-    EXCEPTION WHEN SQLSTATE 'TS001' OR SQLSTATE 'TS004' THEN
-      RAISE 'a row of reference table % cannot be deleted or get another key while a shard is cut over', TG_RELID::regclass
-        USING ERRCODE = 'restrict_violation', DETAIL = 'Rows on the shards may refer to it.',
-          HINT = 'Mark the row as unused instead, or roll the split back first.';
-    END;
-  END IF;
-  RETURN coalesce(NEW, OLD);
-END
-$body$;
-
--- A source that has started may have lost a row that a write side refers to. The confirmation inserts it again, so until
--- then no other row may take its key. This runs before the statement, and so before a default draws from a sequence.
-CREATE OR REPLACE FUNCTION {meta}.guard_reference_insert() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
-BEGIN
-  IF (EXISTS (SELECT FROM {meta}.ownership WHERE confirmed_incarnation <> (SELECT {meta}.get_incarnation()))
-      OR EXISTS (SELECT FROM {meta}.flag WHERE name ^@ 'lacks reference rows'))
-    AND {meta}.is_own_session() IS NOT TRUE AND (SELECT has_fence FROM {meta}.store)
-    AND TG_RELID IN (SELECT parent_root FROM {meta}.list_foreign_keys(TG_RELID)) THEN
-    RAISE 'the database was restarted or restored, and tablesplit has not yet compared reference table % with every '
-      'shard', TG_RELID::regclass
-      USING ERRCODE = 'TS002', HINT = 'Retry the transaction. The comparison needs a splitter or a gateway.';
-  END IF;
-  RETURN NULL;
-END
-$body$;
-
 -- Returns the body of a trigger function that refuses a row of table checked if a foreign key joins it to a row with
 -- another shard key, or NULL. It runs at the commit, when NEW may be outdated, so only the stored rows prove that.
 -- A parent's new shard key first waits for the transactions that are adding children, which hold FOR KEY SHARE.
@@ -203,11 +165,9 @@ $body$;
 
 -- Is install_rules() in a store that has had a cutover, or has been prepared for one.
 CREATE OR REPLACE FUNCTION {meta}.refresh_rules() RETURNS void LANGUAGE sql AS $body$
-  SELECT {meta}.install_rules() WHERE EXISTS (SELECT FROM {meta}.ownership WHERE epoch > 1)
+  SELECT {meta}.install_rules() WHERE {meta}.has_had_handoff()
     OR EXISTS (SELECT FROM {meta}.list_tables() JOIN pg_trigger ON tgrelid = root AND tgname = 'tablesplit_same_shard_key')
 $body$;
 
 REVOKE ALL ON FUNCTION {meta}.refresh_rules, {meta}.install_key_checks, {meta}.install_table_rules, {meta}.install_rules,
-  {meta}.record_earlier_key, {meta}.get_provisional_key, {meta}.guard_reference_insert FROM PUBLIC;
--- guard_reference() runs as the application.
-GRANT EXECUTE ON FUNCTION {meta}.list_foreign_keys, {meta}.list_tables TO PUBLIC;
+  {meta}.record_earlier_key, {meta}.get_provisional_key FROM PUBLIC;

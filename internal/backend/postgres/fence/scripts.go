@@ -16,11 +16,13 @@ var (
 	rowTriggerScript string
 	//go:embed rules.sql
 	ruleScript string
+	//go:embed reference.sql
+	referenceScript string
 )
 
 // BuildFenceScript returns the script that creates or replaces the fence's functions in s.
 func BuildFenceScript(s *meta.Store) string {
-	script, isAdded := ownershipCheckScript+triggerScript+ruleScript, map[string]bool{}
+	script, isAdded := ownershipCheckScript+triggerScript+ruleScript+referenceScript, map[string]bool{}
 	for number := range s.Group.ListColocated() {
 		if suffix := s.GetTriggerSuffix(number); !isAdded[suffix] {
 			script += strings.NewReplacer("{trigger_suffix}", suffix, "{shard_key}", "{shard_key"+suffix+"}").Replace(rowTriggerScript)

@@ -77,7 +77,8 @@ LANGUAGE sql IMMUTABLE AS $body$
       'BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s EXECUTE FUNCTION {meta}.guard_reference()'),
     (NOT {is_shard}, '~tablesplit_reference',
       'BEFORE UPDATE OR DELETE ON %1$s FOR EACH ROW EXECUTE FUNCTION {meta}.guard_reference()'),
-    (NOT {is_shard}, '~tablesplit_reference_insert', 'BEFORE INSERT ON %1$s EXECUTE FUNCTION {meta}.guard_reference_insert()')
+    (NOT {is_shard}, '~tablesplit_reference_insert',
+      'BEFORE INSERT OR TRUNCATE ON %1$s EXECUTE FUNCTION {meta}.guard_reference_insert()')
   ) triggers(is_needed, name, definition) WHERE is_needed AND is_reference = (name ^@ '~tablesplit_reference')
 $body$;
 

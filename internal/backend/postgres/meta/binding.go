@@ -38,6 +38,8 @@ const (
 	FirstLaneLock
 	// firstShardLock plus a shard is like drainLock, for that shard alone.
 	firstShardLock = 1024
+	// referenceLock is shared by each writer of the source's reference tables, which never waits for it.
+	referenceLock = -1
 )
 
 var ErrNotInstalled = errors.New("the metadata schema is not installed")
@@ -74,7 +76,8 @@ func (s *Store) Expand(statement string, pairs ...string) string {
 	return strings.NewReplacer(append(pairs, "{meta}", s.Metadata, "{slot_name}", slotName, "{lock_class}", fmt.Sprint(s.GetLockClass()),
 		"{format_key}", s.getKeyFormatFunction(), "{logs_references}", fmt.Sprint(s.LogsReferences()),
 		"{drain_lock}", fmt.Sprint(drainLock), "{commit_lock}", fmt.Sprint(CommitLock),
-		"{slot_lock}", fmt.Sprint(SlotLock), "{first_shard_lock}", fmt.Sprint(firstShardLock))...).Replace(statement)
+		"{slot_lock}", fmt.Sprint(SlotLock), "{reference_lock}", fmt.Sprint(referenceLock),
+		"{first_shard_lock}", fmt.Sprint(firstShardLock))...).Replace(statement)
 }
 
 // getKeyFormatFunction returns the function that a shard key has to pass before its cast to text, or nothing.

@@ -14,6 +14,8 @@ const (
 	// FlagNeedsSequenceLimits is set between the two transactions of the total table's installation.
 	FlagNeedsSequenceLimits StoreFlag = "needs sequence limits"
 	FlagRetired             StoreFlag = "retired"
+	// FlagReferencesReleased is set by `retire`. The reference tables are then read-only in the source, and writable in a shard.
+	FlagReferencesReleased StoreFlag = "references released"
 	// FlagHasCreationRecord is set in a shard whose installation ran recovery.RecordShardCreation.
 	FlagHasCreationRecord StoreFlag = "has creation record"
 	// FlagAbandoned is set by abandon_shard().

@@ -15,6 +15,15 @@ REVOKE ALL ON FUNCTION {meta}.abandon_shard FROM PUBLIC;
 -- When this split first created each shard, in microseconds by the source's clock. See obsolete.go.
 CREATE TABLE IF NOT EXISTS {meta}.shard_creation (shard int PRIMARY KEY, created_at int8 NOT NULL);
 
+CREATE OR REPLACE FUNCTION {meta}.get_first_epoch(shard_number int) RETURNS int8 LANGUAGE sql STABLE AS $body$
+  SELECT coalesce(max(epoch), 1) FROM {meta}.first_epoch WHERE shard = shard_number
+$body$;
+
+-- Reports whether a write side has moved in this split.
+CREATE OR REPLACE FUNCTION {meta}.has_had_handoff() RETURNS boolean LANGUAGE sql STABLE AS $body$
+  SELECT EXISTS (SELECT FROM {meta}.ownership WHERE epoch > {meta}.get_first_epoch(shard))
+$body$;
+
 -- In the total table, a hash of the message_prefix of each shard that an earlier release created.
 CREATE TABLE IF NOT EXISTS {meta}.legacy_shard (shard int PRIMARY KEY, id text NOT NULL);
 

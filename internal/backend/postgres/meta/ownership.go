@@ -74,6 +74,7 @@ func (s *Store) ContinueAbove(
 			if shard := t.State.FindShard(owner.Shard); shard.Ownership == owner {
 				shard.Epoch, shard.Fence = change.FindOwnedEpoch(owner.Shard, s.Options.Log, epochs[owner.Shard]+1), 0
 				shards = append(shards, owner.Shard)
+				t.Batch.Queue(s.Expand("INSERT INTO {meta}.lost_epoch VALUES ($1, $2, $3)"), owner.Shard, owner.Epoch, shard.Epoch)
 			}
 		}
 		if len(lost) > 0 && len(shards) == 0 {

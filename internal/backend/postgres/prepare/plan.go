@@ -36,6 +36,8 @@ type Plan struct {
 	Derivations []Derivation
 	// Unreachable has the tables that lack the shard key, and that no foreign key connects with one that has it.
 	Unreachable []pgddl.GroupTable
+	// foreignFills has the tables whose fill trigger is that of an earlier split with other shard keys.
+	foreignFills []pgddl.GroupTable
 }
 
 // ReadPlan chooses the shortest path for each table, and among those one that cannot be NULL.
@@ -45,8 +47,17 @@ func ReadPlan(ctx context.Context, connection *pgx.Conn, group pgddl.Group) (*Pl
 		return nil, err
 	}
 	p := &Plan{Group: group, Keys: keys}
+	filledOIDs, err := pgtable.QueryValues[uint32](ctx, connection, `SELECT tgrelid FROM pg_trigger JOIN pg_constraint
+		ON conrelid = tgrelid AND tgargs = convert_to(conname::text, getdatabaseencoding()) || '\x00'::bytea
+		WHERE tgrelid = ANY($1) AND tgname = $2`, group.ListOIDs(), pgddl.FillTriggerName)
+	if err != nil {
+		return nil, err
+	}
 	resolved := map[uint32]pgddl.GroupTable{}
 	for _, table := range group.ListColocated() {
+		if slices.Contains(filledOIDs, table.OID) && !p.hasFillTrigger(table) {
+			p.foreignFills = append(p.foreignFills, table)
+		}
 		if table.FindColumn(table.ShardKey) != nil && !p.hasFillTrigger(table) {
 			resolved[table.OID] = table
 		} else if table.OID != group[0].OID {
@@ -103,12 +114,27 @@ func (p *Plan) ListPathProblems() (problems []catalog.Problem) {
 				table.QuotedName(), table.ShardKey),
 			Fix: "name its shard key with --colocate TABLE:COLUMN, co-locate its parent too, or make it a reference table"})
 	}
+	problems = append(problems, p.listForeignFillProblems()...)
 	for _, table := range p.Group.ListColocated()[1:] {
 		if column := table.FindColumn(table.ShardKey); column != nil && !column.IsNotNull && !p.hasFillTrigger(table) {
 			problems = append(problems, catalog.Problem{IsBlocking: true,
 				Message: fmt.Sprintf("shard key %q of table %s may be NULL", column.Name, table.QuotedName()),
 				Fix:     "ALTER TABLE " + table.QuotedName() + " ALTER " + pgtable.Quote(column.Name) + " SET NOT NULL"})
 		}
+	}
+	return problems
+}
+
+// listForeignFillProblems returns foreignFills if Run has a column to add, because it would replace their functions.
+func (p *Plan) listForeignFillProblems() (problems []catalog.Problem) {
+	if !slices.ContainsFunc(p.Derivations, func(d Derivation) bool { return !d.Key.FillsShardKey }) {
+		return nil
+	}
+	for _, table := range p.foreignFills {
+		problems = append(problems, catalog.Problem{IsBlocking: true,
+			Message: fmt.Sprintf("table %s has the triggers that `tablesplit prepare` added for another shard key", table.QuotedName()),
+			Fix: fmt.Sprintf("DROP FUNCTION %s, %s CASCADE, and likewise its parent's tablesplit_correct function; then drop the "+
+				"column that they filled", getFunctionName("fill", table), getFunctionName("correct", table))})
 	}
 	return problems
 }

@@ -100,7 +100,11 @@ func (r *runner) readPlan(ctx context.Context, source *meta.Store) error {
 	if err != nil {
 		return err
 	}
-	if err := refuseProblems(append(problems, r.plan.ListPathProblems()...)); err != nil || len(r.plan.ListPendingProblems()) == 0 {
+	overlaps, err := tabledef.ListOverlaps(ctx, source, r.connection)
+	if err != nil {
+		return err
+	}
+	if err := refuseProblems(slices.Concat(problems, overlaps, r.plan.ListPathProblems())); err != nil || len(r.plan.ListPendingProblems()) == 0 {
 		return err
 	}
 	for _, check := range r.plan.ListRowChecks() {

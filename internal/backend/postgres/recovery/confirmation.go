@@ -73,6 +73,10 @@ type confirmation struct {
 	hasLostCommits bool
 	// adoptedEpoch, unless 0, is the epoch in which the peer owns the shard, which the store has to learn.
 	adoptedEpoch uint32
+	// predatesSplit means that the total table lacks all of the log that the peer has followed.
+	predatesSplit bool
+	// inheritedEpoch, unless 0, is the first epoch of the peer's split, in which the total table stays the owner.
+	inheritedEpoch uint32
 	// isUncompared means that the peer did not answer, and the witness has confirmed the store.
 	isUncompared bool
 	// lacksMigration is the result of findLostMigration.
@@ -163,13 +167,18 @@ func (o *OwnershipConfirmer) confirmOwnership(ctx context.Context) (isConfirmed 
 // reconcileWithPeer decides which store owns the shard, and changes the peer so that no message in flight can overturn that.
 func (o *OwnershipConfirmer) reconcileWithPeer(ctx context.Context, c *confirmation) error {
 	own, peer, log := &c.own, &c.peer, o.Store.Options.Log
-	c.hasLostCommits = own.hasLost(peer.Cursor)
+	c.predatesSplit = log == change.TotalLog && own.isFromEarlierSplit(peer)
+	c.hasLostCommits = c.predatesSplit || own.hasLost(peer.Cursor)
 	isOwner, isOwnerForPeer := change.OwnerLog(own.Shard, own.Epoch) == log, change.OwnerLog(own.Shard, peer.Epoch) == log
 	switch {
 	case peer.Epoch == own.Epoch && isOwner && peer.Fence != 0:
 		// The store may have lost a Release that is still on its way to the peer.
 		return o.changePeer(ctx, peer, func(state *change.State, shard *change.ShardState) { forgetLog(state, shard, log) })
 	case peer.Epoch <= own.Epoch:
+		return nil
+	case isOwner && log == change.TotalLog && !peer.HasHadHandoff():
+		// The table is from before the split's start, and no command has moved its write side since.
+		c.hasLostCommits, c.predatesSplit, c.inheritedEpoch = true, true, peer.Epoch
 		return nil
 	case !isOwnerForPeer:
 		c.hasLostCommits, c.adoptedEpoch = true, peer.Epoch
@@ -223,71 +232,6 @@ func (o *OwnershipConfirmer) changePeer(
 			return failure.New(failure.Unavailable, "the state of %s changed during the confirmation", peer.Name)
 		}
 		modify(t.State.State, shard)
-		return nil
-	})
-}
-
-func (o *OwnershipConfirmer) commitConfirmations(
-	ctx context.Context, confirmations []confirmation, sequenceSkips []*pgx.QueuedQuery,
-) error {
-	s := o.Store
-	err := s.Binder.ConnectMetadata(ctx, s.Pools.Sink, s.States.NewUpdate(ctx, s.Shards, true, func(t *meta.Transaction) error {
-		var shards []int
-		var sinkCursor uint64
-		hasLostCommits := false
-		for _, c := range confirmations {
-			index := slices.Index(s.Shards, c.own.Shard)
-			shard := &t.State.Shards[index]
-			if !slices.Contains(t.State.UnconfirmedShards, shard.Shard) || shard.Ownership != c.own.Ownership {
-				continue
-			}
-			if shards, hasLostCommits = append(shards, shard.Shard), hasLostCommits || c.hasLostCommits; c.adoptedEpoch != 0 {
-				s.Options.Logger.Warn("the server has lost a handoff; the shard's other table is the write side, and this one will be repaired", "store", s.Name, "shard", shard.Shard)
-				// The table may have been taking writes, and none may commit after the change of epoch.
-				t.Batch.Queue(t.CloseShards, []int{shard.Shard})
-				shard.Epoch = c.adoptedEpoch
-				forgetLog(t.State.State, shard, s.Peers.GetPeerLog(shard.Shard))
-			}
-			// Whatever the store showed as a sink is in the owner's log by now.
-			if epoch := max(c.peer.Epoch, c.adoptedEpoch); epoch != 0 && change.OwnerLog(shard.Shard, epoch) != s.Options.Log {
-				t.State.Rows[index].Shown = change.Version{Epoch: epoch, Position: c.peer.head}
-			}
-			sinkCursor = max(sinkCursor, c.peer.Cursor)
-			if s.Options.Log == change.TotalLog && c.own.createdAt < c.peer.createdAt {
-				t.Batch.Queue(s.Expand(joinSplitOfShard), shard.Shard, c.peer.createdAt)
-			}
-		}
-		if hasLostCommits {
-			t.Batch.Queue(s.Expand(meta.RestartLog), sinkCursor)
-		}
-		if len(shards) > 0 {
-			t.Batch.Queue(s.Expand("SELECT {meta}.confirm_shards($1, $2)"), shards, confirmations[0].own.incarnation)
-			t.Batch.QueuedQueries = append(t.Batch.QueuedQueries, sequenceSkips...)
-			if s.Options.Log != change.TotalLog && confirmations[0].isUncompared {
-				t.Batch.Queue(s.Expand(meta.FlagUncompared.BuildInsert()))
-			}
-			if confirmations[0].lacksMigration {
-				t.Batch.Queue(s.Expand(meta.FlagLacksMigration.BuildInsert()))
-			}
-		}
-		return nil
-	}))
-	if err == nil {
-		runInParallel(confirmations, func(_ int, c *confirmation) { o.advanceOwnerLog(ctx, c) })
-	}
-	return err
-}
-
-// advanceOwnerLog makes the owner's reader send a batch even if its log is idle. The reader then finds a cursor that has
-// gone back. If this fails, the owner's next write has the same effect.
-func (o *OwnershipConfirmer) advanceOwnerLog(ctx context.Context, c *confirmation) {
-	if c.peer.Epoch == 0 || change.OwnerLog(c.own.Shard, max(c.own.Epoch, c.adoptedEpoch)) == o.Store.Options.Log {
-		return // confirm_shards has advanced the store's own log.
-	}
-	ctx, cancel := context.WithTimeout(ctx, meta.PeerTimeout)
-	defer cancel()
-	_ = o.Store.Peers.GetPeer(c.own.Shard).States.UpdateMetadata(ctx, []int{c.own.Shard}, func(t *meta.Transaction) error {
-		t.Batch.Queue(t.AppendMarker, meta.PlainStride, []byte{})
 		return nil
 	})
 }

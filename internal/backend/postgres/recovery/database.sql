@@ -43,6 +43,7 @@ BEGIN
   -- This precedes every write, because the holder may be creating a slot, which waits for writing transactions.
   PERFORM pg_advisory_xact_lock({lock_class}, {slot_lock});
   PERFORM {meta}.install_fence();
+  PERFORM {meta}.drain_reference_writers();
   PERFORM {meta}.drain_writers(NULL);
   UPDATE {meta}.database_identity SET released_id = {meta}.get_database_id();
   UPDATE {meta}.ownership SET confirmed_incarnation = '';

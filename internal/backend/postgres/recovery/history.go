@@ -25,6 +25,8 @@ type shardHistory struct {
 	hasFence      bool
 	isUnconfirmed bool
 	flags         []meta.StoreFlag
+	// firstEpoch is the epoch in which the store's split began.
+	firstEpoch uint32
 	// createdAt is the store's entry in shard_creation, or 0.
 	createdAt int64
 	// legacyID identifies a shard that an earlier release created, or is empty. The total table has it in legacy_shard.
@@ -56,7 +58,7 @@ func ReadHistories(
 			coalesce(lower(jump), 0), coalesce(upper(jump), 0), {meta}.get_incarnation(), (SELECT has_fence FROM {meta}.store),
 			`+meta.IsUnconfirmedCondition+`, ARRAY(SELECT name FROM {meta}.flag),
 			coalesce((SELECT created_at FROM {meta}.shard_creation c WHERE c.shard = state.shard), 0), `+legacyIDColumn+`,
-			database_id, generation, address
+			database_id, generation, address, {meta}.get_first_epoch(shard)
 			FROM {meta}.ownership JOIN {meta}.state USING (shard), {meta}.log_head, {meta}.database_identity WHERE `+condition), arguments...)
 		histories, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (shardHistory, error) {
 			return scanHistory(s, row)
@@ -70,7 +72,7 @@ func scanHistory(s *meta.Store, row pgx.CollectableRow) (history shardHistory, e
 	var encoded []byte
 	if err := row.Scan(&history.Shard, &encoded, &history.releasedFence, &history.head, &history.jumpStart, &history.jumpEnd, &history.incarnation, &history.hasFence,
 		&history.isUnconfirmed, &history.flags, &history.createdAt, &history.legacyID,
-		&history.database.ID, &history.database.Generation, &history.database.Address); err != nil {
+		&history.database.ID, &history.database.Generation, &history.database.Address, &history.firstEpoch); err != nil {
 		return history, err
 	}
 	state, err := s.States.DecodeShardState(history.Shard, encoded)

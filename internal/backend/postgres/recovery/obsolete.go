@@ -20,6 +20,15 @@ import (
 // joinSplitOfShard makes a restored total table, once it is confirmed, a part of the shard's split.
 const joinSplitOfShard = "INSERT INTO {meta}.shard_creation VALUES ($1, $2) ON CONFLICT (shard) DO UPDATE SET created_at = $2"
 
+// widenLastJump follows meta.RestartLog in such a table. The positions of two splits cannot be compared either, so each
+// one that a sink has counts as lost.
+const widenLastJump = "UPDATE {meta}.log_progress SET jumps = ARRAY[int8range($1, upper(jumps[cardinality(jumps)]))]"
+
+// isFromEarlierSplit compares the total table's history with a shard's.
+func (h *shardHistory) isFromEarlierSplit(shard *shardHistory) bool {
+	return h.createdAt != 0 && h.createdAt < shard.createdAt
+}
+
 // RecordShardCreation runs in the transaction that installs a shard. isOwner means that the total table has released the
 // shard, so that another copy of its database may have the newest rows and must not become obsolete.
 func RecordShardCreation(ctx context.Context, s *meta.Store, connection *pgx.Conn, isOwner bool) error {
@@ -73,7 +82,11 @@ func (w Witness) isObsolete(ctx context.Context, total, shard *shardHistory) (bo
 	if isInSplit || total.Epoch > change.InitialEpoch || shard.Epoch <= change.InitialEpoch {
 		return false, nil
 	}
-	return w.IsAborted(ctx, shard)
+	isAborted, err := w.IsAborted(ctx, shard)
+	if !shard.HasHadHandoff() {
+		return isAborted, nil // The total table stays the write side of either split, so no choice is needed.
+	}
+	return isAborted, err
 }
 
 // checkSameSplit returns an error if c compares the tables of two splits. It removes a shard of the earlier one, as that
@@ -83,7 +96,7 @@ func (o *OwnershipConfirmer) checkSameSplit(ctx context.Context, c *confirmation
 	if s.Options.Log != change.TotalLog {
 		total, shard = shard, total
 	}
-	if total.createdAt != 0 && total.createdAt < shard.createdAt && shard.Epoch > change.InitialEpoch && shard.Epoch <= total.Epoch {
+	if total.isFromEarlierSplit(shard) && shard.HasHadHandoff() && shard.Epoch <= total.Epoch {
 		return failure.New(failure.Halted, "the source is from an earlier split than the shard: restore a later backup of it")
 	}
 	if s.Options.Log == change.TotalLog || s.Options.Source == nil {

@@ -25,7 +25,8 @@ func (o *OwnershipConfirmer) restoreLostReferences(ctx context.Context, confirma
 	var latest *shardHistory
 	for i := range confirmations {
 		peer := &confirmations[i].peer
-		isWriteSide := peer.Epoch != 0 && change.OwnerLog(peer.Shard, peer.Epoch) != change.TotalLog
+		epoch := max(peer.Epoch, confirmations[i].adoptedEpoch) // The peer may just have taken the shard back.
+		isWriteSide := epoch != 0 && change.OwnerLog(peer.Shard, epoch) != change.TotalLog
 		if confirmations[i].hasLostCommits && isWriteSide && (latest == nil || peer.Cursor > latest.Cursor) {
 			latest = peer
 		}

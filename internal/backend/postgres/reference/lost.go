@@ -22,8 +22,9 @@ import (
 // After the source has lost commits, a copy can have the only version of a reference row, and a write side can have
 // rows that refer to it. While a shard is cut over, the source refuses a delete from a table that a co-located one
 // refers to. So a row of such a table that only a write side has is a lost insert, and is inserted into the source
-// again. The source's confirmation does that before the application may insert into such a table, and the Join repeats
-// it. The Join saves every other difference in lost_write, and fails if it would leave an orphan on a write side.
+// again, with the reference rows that it needs. The source's confirmation does that before the application may insert
+// into any of those tables, and the Join repeats it. The Join saves every other difference in lost_write, and fails if
+// it would leave an orphan on a write side.
 
 const (
 	insertMissingRows = `MERGE INTO {table} stored USING {rows} ON {match}
@@ -64,33 +65,13 @@ func (s *Source) RestoreLostInserts(ctx context.Context, shard int) error {
 	return nil
 }
 
-// restoreLostInserts gives the source the rows that it lacks, of the tables that a co-located one refers to.
+// restoreLostInserts gives the source the result of findLostRows.
 func (c *Copy) restoreLostInserts(ctx context.Context) error {
-	var stored map[string][]byte
-	err := c.store.Binder.ConnectBound(ctx, c.store.Pools.Sink, func(connection *pgx.Conn, bound *meta.Binding) (err error) {
-		stored, err = snapshot.ReadReferenceValues(ctx, connection, bound, nil)
-		return err
-	})
-	if err != nil {
-		return err
-	}
 	source := c.source.store
 	return source.Binder.ConnectBound(ctx, source.Pools.Application, func(connection *pgx.Conn, bound *meta.Binding) error {
-		foreignKeys, err := listForeignKeys(ctx, source, connection, "true")
+		pending, err := c.findLostRows(ctx, connection, bound)
 		if err != nil {
 			return err
-		}
-		sourceValues, err := snapshot.ReadReferenceValues(ctx, connection, bound, nil)
-		if err != nil {
-			return err
-		}
-		var pending []change.Row
-		for key, value := range stored {
-			oid := bound.FindTable([]byte(key)).Table.OID
-			isParent := slices.ContainsFunc(foreignKeys, func(k pgddl.ForeignKey) bool { return k.ParentRoot == oid })
-			if isParent && sourceValues[key] == nil {
-				pending = append(pending, change.Row{Key: []byte(key), Value: value})
-			}
 		}
 		// A rejected row may refer to one that was inserted after it.
 		for previousCount := len(pending) + 1; len(pending) < previousCount; {

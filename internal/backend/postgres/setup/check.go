@@ -69,6 +69,9 @@ func (c *storeCheck) run(ctx context.Context, connection *pgx.Conn) error {
 	if err == nil && s.HasLog() {
 		err = c.checkReplicationPrivilege(ctx, connection)
 	}
+	if err == nil {
+		err = c.addAll(checkKeptWrites(ctx, s, connection))
+	}
 	if err != nil {
 		return err
 	}
@@ -113,6 +116,9 @@ func (c *storeCheck) checkSource(ctx context.Context, connection *pgx.Conn) erro
 		return err
 	}
 	if err := c.addAll(tabledef.TableCheck{Store: s, Connection: connection}.ListProblems(ctx, group)); err != nil {
+		return err
+	}
+	if err := c.addAll(tabledef.ListOverlaps(ctx, s, connection)); err != nil {
 		return err
 	}
 	table := group[0].Table

@@ -4,11 +4,8 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/apply"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/capture"
@@ -79,13 +76,7 @@ func (in *StoreInstaller) install(ctx context.Context, needsSplit bool) error {
 			return err
 		}
 	}
-	var needsConfirmation bool
-	var sinkCursor uint64
-	if s.Options.Log >= 0 {
-		needsConfirmation, err = in.isOwnerForTotal(ctx)
-	} else {
-		needsConfirmation, sinkCursor, err = in.hasShardWithHandoff(ctx)
-	}
+	prior, err := in.readPriorHistory(ctx)
 	if err != nil {
 		return err
 	}
@@ -106,10 +97,10 @@ func (in *StoreInstaller) install(ctx context.Context, needsSplit bool) error {
 				return err
 			}
 		}
-		if err := in.installMetadata(ctx, connection); err != nil {
+		if err := in.installMetadata(ctx, connection, prior.inheritedEpochs); err != nil {
 			return err
 		}
-		if err := recovery.RecordShardCreation(ctx, s, connection, needsConfirmation); err != nil {
+		if err := recovery.RecordShardCreation(ctx, s, connection, prior.hasHandoff); err != nil {
 			return err
 		}
 		if err := rowapi.AdoptReceipts(ctx, s, connection); err != nil {
@@ -120,12 +111,12 @@ func (in *StoreInstaller) install(ctx context.Context, needsSplit bool) error {
 				return err
 			}
 		}
-		if sinkCursor != 0 {
-			if _, err := connection.Exec(ctx, s.Expand("SELECT {meta}.jump_log($1)"), sinkCursor); err != nil {
+		if prior.sinkCursor != 0 {
+			if _, err := connection.Exec(ctx, s.Expand("SELECT {meta}.jump_log($1)"), prior.sinkCursor); err != nil {
 				return err
 			}
 		}
-		if needsConfirmation {
+		if prior.hasHandoff {
 			if _, err := connection.Exec(ctx, s.Expand(recovery.RequireConfirmation)); err != nil {
 				return err
 			}
@@ -153,59 +144,20 @@ func beginInstallation(ctx context.Context, connection *pgx.Conn, tables *pgddl.
 	return tables.BeginCreation(ctx)
 }
 
-// hasShardWithHandoff reports whether a total table that is not installed comes from a backup that predates the split.
-// A shard that does not answer is left out, because its database need not exist before the split starts.
-// sinkCursor is the shards' highest position in the log that the table has lost, or 0.
-func (in *StoreInstaller) hasShardWithHandoff(ctx context.Context) (_ bool, sinkCursor uint64, _ error) {
-	var hasHandoff atomic.Bool
-	var mutex sync.Mutex
-	var reads errgroup.Group
-	for shard := range in.store.Peers.ShardStores {
-		if peer := in.store.Peers.GetPeer(shard); peer != nil {
-			reads.Go(func() error {
-				histories, _ := recovery.ReadHistories(ctx, peer, "true")
-				if len(histories) == 0 || histories[0].Lifecycle.Mode == change.ModeStopped {
-					return nil
-				}
-				mutex.Lock()
-				sinkCursor = max(sinkCursor, histories[0].Cursor)
-				mutex.Unlock()
-				if histories[0].Epoch <= change.InitialEpoch {
-					return nil
-				}
-				isAborted, err := in.witness.IsAborted(ctx, &histories[0])
-				if err == nil && !isAborted {
-					hasHandoff.Store(true)
-				}
-				return err
-			})
-		}
-	}
-	if err := reads.Wait(); !hasHandoff.Load() {
-		return false, sinkCursor, err
-	}
-	return true, sinkCursor, nil
-}
-
-// isOwnerForTotal reports whether the total table has released its shard to a store that is not installed, which then
-// comes from a backup that predates the split.
-func (in *StoreInstaller) isOwnerForTotal(ctx context.Context) (bool, error) {
-	total := in.store.Options.Source
-	if total == nil {
-		return false, nil
-	}
-	histories, err := recovery.ReadHistories(ctx, total, "shard = $1 AND NOT ownership.is_owner", int(in.store.Options.Log))
-	return len(histories) > 0, err
-}
-
 // buildTableLock returns SQL that takes the strongest lock first, because raising a lock could deadlock with the application.
 // The application's statements queue behind the request, so it waits only briefly.
 func buildTableLock(tables string) string {
 	return "SET LOCAL lock_timeout = '200ms'; DO " + pgtable.QuoteLiteral("BEGIN LOCK "+tables+"; EXCEPTION WHEN undefined_table THEN END") + "; "
 }
 
-func (in *StoreInstaller) installMetadata(ctx context.Context, connection *pgx.Conn) error {
+func (in *StoreInstaller) installMetadata(ctx context.Context, connection *pgx.Conn, inheritedEpochs map[int]uint32) error {
 	s := in.store
+	// The installation's lock keeps two clusters from both passing this check.
+	if problems, err := tabledef.ListOverlaps(ctx, s, connection); err != nil {
+		return err
+	} else if len(problems) > 0 {
+		return failure.New(failure.Halted, "%s: %s", s.Name, problems[0])
+	}
 	mapping, err := s.Catalog.LoadMapping(ctx, connection)
 	if err != nil {
 		return err
@@ -249,8 +201,16 @@ func (in *StoreInstaller) installMetadata(ctx context.Context, connection *pgx.C
 	state := change.NewState(s.Options.Log, s.Shards)
 	for i := range state.Shards {
 		shard := &state.Shards[i]
+		if epoch, isInherited := inheritedEpochs[shard.Shard]; isInherited {
+			shard.Epoch = epoch
+			batch.Queue(s.Expand(recovery.RaiseFirstEpoch), shard.Shard, epoch)
+		}
 		batch.Queue(s.Expand("INSERT INTO {meta}.state VALUES ($1, $2)"), shard.Shard, meta.EncodeShardState(state, i, 0))
 		batch.Queue(s.Expand("INSERT INTO {meta}.ownership VALUES ($1, $2, $3)"), shard.Shard, shard.Epoch, state.Owns(shard))
+	}
+	batch.Queue(s.Expand(adoptSavedWrites))
+	if err := recovery.QueueFirstEpochCopy(ctx, s, batch); err != nil {
+		return err
 	}
 	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 		return err
@@ -259,40 +219,4 @@ func (in *StoreInstaller) installMetadata(ctx context.Context, connection *pgx.C
 		_, err = connection.Exec(ctx, script)
 	}
 	return err
-}
-
-// Prepare installs the store, and continues the history that other sinks remember from before an Uninstall:
-// the log resumes above their cursors, and the total table's shards in their epochs.
-func (in *StoreInstaller) Prepare(ctx context.Context, others []*change.State) error {
-	if err := in.continueHistory(ctx, others); err != nil {
-		return err
-	}
-	return widenMemberIdentities(ctx, in.store) // An earlier call may have ended before this step of the installation.
-}
-
-func (in *StoreInstaller) continueHistory(ctx context.Context, others []*change.State) error {
-	s := in.store
-	return s.States.Update(ctx, s.Shards, func(t *meta.Transaction) error {
-		t.Batch.Queue("SELECT pg_advisory_xact_lock($1, $2)", s.GetLockClass(), meta.CommitLock)
-		t.Batch.Queue(s.Expand("SELECT position FROM {meta}.log_head")).QueryRow(func(row pgx.Row) error { return row.Scan(&t.State.Head) })
-		if err := t.Flush(ctx); err != nil {
-			return err
-		}
-		head := t.State.Head
-		for _, other := range others {
-			if cursor := other.FindCursor(s.Options.Log); cursor != nil {
-				head = max(head, cursor.Position)
-			}
-			for _, known := range other.Shards {
-				shard := t.State.FindShard(known.Shard)
-				if s.Options.Log == change.TotalLog && shard.Epoch == change.InitialEpoch && change.OwnerLog(known.Shard, known.Epoch) == change.TotalLog {
-					shard.Epoch = known.Epoch
-				}
-			}
-		}
-		if head > t.State.Head {
-			t.Batch.Queue(s.Expand("UPDATE {meta}.log_head SET position = $1 FROM {meta}.store WHERE NOT has_had_slot"), head+head%2)
-		}
-		return nil
-	})
 }

@@ -42,7 +42,7 @@ func CheckCluster(ctx context.Context, c *meta.Cluster) (findings []admin.Findin
 // source is the installer of the total table, or nil if that is not in PostgreSQL.
 func CheckStart(ctx context.Context, c *meta.Cluster, source *StoreInstaller) error {
 	if source != nil {
-		if _, _, err := source.hasShardWithHandoff(ctx); failure.Is(err, failure.Halted) {
+		if _, err := source.readShardHistories(ctx); failure.Is(err, failure.Halted) {
 			return failure.New(failure.Refused, "%v", err)
 		}
 	}

@@ -14,7 +14,8 @@ import (
 
 // Retire drops the slots and publications of a finished split, so that no server keeps WAL for tablesplit any longer.
 // It leaves the metadata schemas: routers call their functions, and the fence keeps the total table read-only.
-// No node may be running. The source comes last, because it may be gone already.
+// The reference tables' writes move from the source to each shard. No node may be running.
+// The source comes last, because it may be gone already.
 func Retire(ctx context.Context, c *meta.Cluster) error {
 	requireFinished := func(state *change.State) error {
 		if state.GetLifecycle().Mode != change.ModeFinished {
@@ -35,11 +36,18 @@ func Retire(ctx context.Context, c *meta.Cluster) error {
 			return capture.RefuseOtherDatabase(ctx, store, connection)
 		})
 	})
+	var sourceErr error
+	if err == nil {
+		sourceErr, err = releaseReferences(ctx, c)
+	}
 	retire := func(_ int, store *meta.Store) error {
 		return conn.RetryWhileLocked(ctx, func() error {
 			return store.Binder.ConnectMetadata(ctx, store.Pools.Application, func(connection *pgx.Conn, _ *meta.Binding) error {
 				batch := &pgx.Batch{}
 				batch.Queue(store.Expand(meta.FlagRetired.BuildInsert()))
+				if sourceErr == nil {
+					batch.Queue(store.Expand(meta.FlagReferencesReleased.BuildInsert()))
+				}
 				// Of the stores that share a slot, the last one must see that the others have left it.
 				batch.Queue("SELECT pg_advisory_xact_lock(hashtext('tablesplit'), $1)", meta.SlotLock)
 				batch.Queue(store.Expand("SELECT {meta}.drop_slot()"))
@@ -55,6 +63,10 @@ func Retire(ctx context.Context, c *meta.Cluster) error {
 	}
 	if err != nil {
 		return err
+	}
+	if sourceErr != nil {
+		return failure.New(failure.CodeOf(sourceErr), "the shards are retired, but their reference tables may lack changes and "+
+			"stay read-only, and the source may still have its slot: %v", sourceErr)
 	}
 	if err := meta.IgnoreNotInstalled(retire(0, c.Total)); err != nil {
 		return failure.New(failure.CodeOf(err), "the shards are retired, but the source may still have its slot: %v", err)

@@ -40,6 +40,7 @@ var (
 
 // sharedScripts are the function scripts of every store.
 var sharedScripts = []string{
+	recovery.DumpScript,
 	rowapi.RowAPIScript, capture.CaptureScript, tabledef.PrimaryKeyScript, tabledef.PartitionScript, tabledef.DefinitionScript, migrate.MigrationScript, snapshot.KeyDirectoryScript, meta.LongKeyScript, claimScript,
 	capture.RewindScript, tabledef.PublicationScript,
 }

@@ -16,7 +16,9 @@ func listUndoSteps(ctx context.Context, total *meta.Store, connection *pgx.Conn)
 	var statements []string
 	var hadCutover bool
 	err = connection.QueryRow(ctx, total.Expand(
-		"SELECT (SELECT undo FROM {meta}.store LIMIT 1), EXISTS (SELECT FROM {meta}.ownership WHERE epoch > 1)",
+		// A table that was restored from an earlier split can have that split's fence, and the rows of its cutover.
+		`SELECT (SELECT undo FROM {meta}.store LIMIT 1), {meta}.has_had_handoff()
+			OR EXISTS (SELECT FROM {meta}.ownership, {meta}.store WHERE epoch > 1 AND has_fence)`,
 	)).Scan(&statements, &hadCutover)
 	for _, statement := range statements {
 		switch {

@@ -39,7 +39,16 @@ func (in *StoreInstaller) Uninstall(ctx context.Context) error {
 	if err := (tabledef.RelaxedConstraints{Store: s}).RestoreForeignKeys(ctx); err != nil {
 		return err
 	}
-	return in.dropMetadata(ctx)
+	if err := in.dropMetadata(ctx); err != nil {
+		return err
+	}
+	return s.Pools.Connect(ctx, s.Pools.Application, func(connection *pgx.Conn) error {
+		problems, err := checkKeptWrites(ctx, s, connection)
+		for _, problem := range problems {
+			s.Options.Logger.Warn(problem.String(), "store", s.Name)
+		}
+		return err
+	})
 }
 
 func requireStopped(state *change.State) error {
@@ -69,7 +78,7 @@ const dropFenceTriggers = `DO $$ DECLARE name regproc; BEGIN
 func (in *StoreInstaller) dropMetadata(ctx context.Context) error {
 	s := in.store
 	dropPublications := s.Expand("DROP PUBLICATION IF EXISTS " + capture.AllPublications + "; ")
-	dropSchema := s.Expand("DROP SCHEMA {meta} CASCADE; ")
+	dropSchema := s.Expand(keepSavedWrites + "DROP SCHEMA {meta} CASCADE; ")
 	if s.Options.Log != change.TotalLog {
 		tables := strings.Join(s.ListTableNames(), ", ")
 		return in.commitIfStopped(ctx, buildTableLock(tables)+dropPublications+dropSchema+

@@ -39,17 +39,18 @@ func ReadReferenceValues(
 		if err != nil {
 			return nil, err
 		}
-		queueRecordRead(batch, table, values, table.SelectRows, arguments...)
+		QueueRecordRead(batch, table, values, table.SelectRows, arguments...)
 	}
 	for _, table := range bound.Tables {
 		if len(keys) == 0 && table.IsReference() {
-			queueRecordRead(batch, table, values, table.ExpandFragments("SELECT {record} FROM {table} stored"))
+			QueueRecordRead(batch, table, values, table.ExpandFragments("SELECT {record} FROM {table} stored"))
 		}
 	}
 	return values, connection.SendBatch(ctx, batch).Close()
 }
 
-func queueRecordRead(batch *pgx.Batch, table *meta.Binding, values map[string][]byte, query string, arguments ...any) {
+// QueueRecordRead adds to values the rows of table that query selects as {record}.
+func QueueRecordRead(batch *pgx.Batch, table *meta.Binding, values map[string][]byte, query string, arguments ...any) {
 	codec := table.NewCodec()
 	batch.Queue(query, arguments...).Query(func(rows pgx.Rows) error {
 		for rows.Next() {

@@ -93,6 +93,7 @@ $body$;
 
 -- Makes find_alteration() expect the tables as they are now.
 CREATE OR REPLACE FUNCTION {meta}.record_definition() RETURNS void LANGUAGE sql AS $body$
+  SELECT {meta}.record_catalog();
   INSERT INTO {meta}.accepted_definition (table_number, description, column_names)
   SELECT table_number, {meta}.describe_table(root),
     ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped)
@@ -113,7 +114,7 @@ CREATE OR REPLACE FUNCTION {meta}.accept_definition() RETURNS void LANGUAGE plpg
 DECLARE
   is_altered boolean := {meta}.find_alteration() IS NOT NULL;
   links text[] := ARRAY(SELECT link FROM {meta}.list_relations() ORDER BY relation);
-  old_label text := (SELECT min({meta}.find_renamed_shard_key(root)) FROM {meta}.list_tables());
+  old_label text := {meta}.adopt_catalog();
 BEGIN
   IF old_label IS NOT NULL THEN
     RAISE 'the value % of the shard key was renamed, and its rows may now belong to another shard', quote_literal(old_label)

@@ -4,8 +4,11 @@ SELECT k.oid, conname::text AS name, conrelid::regclass::text AS child_relation,
   child.root::oid AS child_root, coalesce(pg_partition_root(confrelid), confrelid)::oid AS parent_root,
   child.shard_key AS child_shard_key, coalesce(parent.shard_key, '') AS parent_shard_key, columns.*,
   convalidated AS is_valid, conrelid = child.root AS is_on_root,
-  EXISTS (SELECT FROM pg_trigger WHERE tgrelid = conrelid AND tgname = '~fill_shard_key'
-    AND tgargs = convert_to(conname::text, getdatabaseencoding()) || '\x00'::bytea) AS fills_shard_key
+  -- The trigger outlasts a split, and the next one may have other shard keys. See fillBody in prepare/triggers.go.
+  EXISTS (SELECT FROM pg_trigger JOIN pg_proc fill ON fill.oid = tgfoid WHERE tgrelid = conrelid AND tgname = '~fill_shard_key'
+    AND tgargs = convert_to(conname::text, getdatabaseencoding()) || '\x00'::bytea
+    AND strpos(prosrc, format('SELECT parent."%s" INTO NEW."%s" ', replace(parent.shard_key, '"', '""'),
+      replace(child.shard_key, '"', '""'))) > 0) AS fills_shard_key
 FROM group_table child, group_table parent, pg_constraint k, LATERAL (
   SELECT array_agg(own.attname::text ORDER BY position) AS child_columns,
     array_agg(referenced.attname::text ORDER BY position) AS parent_columns,

@@ -1,0 +1,2 @@
+-- Both tables of a shard have lost the epochs between these two, which a sink without a log has had. See Store.ContinueAbove.
+CREATE TABLE {meta}.lost_epoch (shard int, kept_epoch int8 NOT NULL, next_epoch int8, PRIMARY KEY (shard, next_epoch));

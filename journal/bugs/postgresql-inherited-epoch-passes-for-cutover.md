@@ -1,0 +1,13 @@
+# A second split's inherited epochs passed for a cutover on PostgreSQL
+
+- **Found by:** a model that tested the operator's tools (second-split-restore-cuts-over, second-split-migrate-never-completes).
+- **Symptom:** After a rollback, an `abort` and a new `start`, a restore of the source cut every shard over without a command, and
+  erased the source's later writes. `migrate` installed the cutover's rules, and under load never got its locks.
+- **Cause:** A split continues the index's epochs, and the code took any epoch above 1 for a handoff.
+- **Fix:** Both tables of a shard record the split's first epoch, and only a later one is a handoff. A source from before such a
+  split takes the shards' epoch and stays the write side. Its whole log then counts as lost, so the sinks save what it lacks.
+- **Rejected:** "The shard has been the owner" needs no order in `start`, but a shard that is restored from before its cutover forgets it.
+- **Missed at first:** The test lost a copied row in one of two runs. Two splits begin at unrelated positions, so the sink's cursor
+  could be below the restored head. A row that the copy brought also has no version, and is now saved if the copy began at a lost position.
+- **Cost:** `start` installs the source before the shards. After a loss, a repair can also save a row that the source has changed since.
+- **Tests:** `TestRestoredSourceStaysTheWriteSideOfASecondSplit`, `TestSecondSplitGetsTheCutoverRulesOnlyAtItsCutover`.
