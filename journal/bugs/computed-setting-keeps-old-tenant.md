@@ -10,3 +10,7 @@
   read gets there through the total tables. A write gets `TS005`, which `queries` reports.
 - **Cost:** Those reads wait like a read across shards.
 - **Test:** `TestStatementsRunWithTheirSessionsState`.
+
+A model that tested the fix found that it refused each write after PostGraphile's `set_config(el->>0, el->>1, true) FROM
+json_array_elements($1)`, which had been right. A local call whose arguments use only listed immutable functions is now
+repeated on each side, whatever its names. An `UPDATE` after `setseed` no longer counts a column's default as its own call.

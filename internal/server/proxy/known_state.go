@@ -43,9 +43,8 @@ type boundState struct {
 // recordBoundState precedes a statement on the session's server connection.
 func (s *session) recordBoundState(flags sqltext.Flags) {
 	server := s.server
-	if flags&sqltext.SetsUnlistedSetting != 0 {
-		server.unlistedTransactionID = s.routing.transaction.id
-		server.hasUnlistedSetting = server.hasUnlistedSetting || flags&sqltext.PinsSession != 0
+	if flags&sqltext.SetsUnlistedSetting != 0 && flags&sqltext.PinsSession != 0 {
+		server.hasUnlistedSetting = true
 	}
 	if flags&sqltext.SetsSeed != 0 {
 		for _, parked := range s.routing.parked {
@@ -76,11 +75,17 @@ func (s *session) checkBoundState(found *subject, holder *serverConnection) *rou
 	case (holder.hasUnlistedSetting || holder.unlistedTransactionID == id && s.isPart(holder)) &&
 		(effects.Flags&sqltext.UsesUnlistedSetting != 0 || slices.ContainsFunc(effects.ReadSettings, isUnlisted)):
 		return errUnlistedSetting
-	case holder.hasSeed && effects.Flags&(sqltext.UsesSeed|sqltext.SetsSeed) == sqltext.UsesSeed:
+	case holder.hasSeed && effects.Flags&(sqltext.UsesSeed|sqltext.SetsSeed) == sqltext.UsesSeed && !skipsDefaults(found.text, effects):
 		return errSeedOnOtherSide
 	default:
 		return nil
 	}
+}
+
+// skipsDefaults is true for an UPDATE or DELETE that has sqltext.UsesSeed only from a column's default, which it does not use.
+func skipsDefaults(statement *sqltext.Statement, effects sqltext.Effects) bool {
+	return statement.Flags&(sqltext.UsesSeed|sqltext.MayWrite) == sqltext.MayWrite && effects.Flags&sqltext.RunsRoutine == 0 &&
+		!slices.ContainsFunc(statement.Names, func(name string) bool { return name == "insert" || name == "copy" || name == "default" })
 }
 
 // findStateRefusal returns the first result of checkBoundState for the connections to the databases that matches accepts.

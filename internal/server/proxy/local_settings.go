@@ -45,6 +45,9 @@ func (s *session) recordHiddenSettings(found *subject) {
 	}
 	flags, server := s.getEffects(found.text, found.arguments).Flags, s.server
 	server.part.hasState = server.part.hasState || flags&(sqltext.MayChangeSession|sqltext.SetsUnlistedSetting) != 0
+	if flags&sqltext.SetsUnlistedSetting != 0 {
+		server.unlistedTransactionID = s.routing.transaction.id
+	}
 	switch {
 	case len(found.text.Names) > 0 && found.text.Names[0] == "lock":
 		// It runs no routine, and takes no snapshot, which a read of the values would.

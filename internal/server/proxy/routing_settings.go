@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/upstream"
 )
 
@@ -67,13 +68,13 @@ func (r *routingSettings) hasSnapshotIsolation() bool {
 	return !strings.HasPrefix(r.defaultIsolation, "read ")
 }
 
-// changesRoutingSettings takes a command with constant names.
+// changesRoutingSettings takes a command of the log.
 func changesRoutingSettings(entry logEntry) bool {
 	if entry.plan.Kind == route.Setting {
 		return entry.plan.Name == "" || entry.plan.Name == "schema" || slices.Contains(routingSettingNames, entry.plan.Name)
 	}
 	text := strings.ToLower(entry.text + entry.arguments)
-	return entry.plan.Kind == route.Tableless && (strings.ContainsAny(entry.text, `|\`) ||
+	return entry.plan.Kind == route.Tableless && entry.plan != applySettingsPlan && (sqltext.Classify(entry.text).Flags&sqltext.SetsUnlistedSetting != 0 ||
 		slices.ContainsFunc(routingSettingNames, func(name string) bool { return strings.Contains(text, name) }))
 }
 

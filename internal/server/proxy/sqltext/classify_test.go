@@ -54,8 +54,9 @@ func TestOnlyCallsWithConstantArgumentsAreConstant(t *testing.T) {
 	for text, expected := range map[string]bool{
 		"SELECT set_config('role', $1, true), pg_catalog.set_config($2, 'a'::text, false) AS random": true,
 		"SELECT set_config('a.b', now()::text, true)":                                                false, "SELECT set_config('a.b', 'now'::timestamp::text, true)": false,
-		"SELECT set_config('a.b', current_user, true)": false, "SELECT set_config('a.b', CAST('now' AS date), true)": false,
-		"SELECT set_config('a.b', 'c', true) FROM t": false, "SELECT set_config('a.' || 'b', 'c', true)": false,
+		"SELECT set_config('a.b', current_date::text, true)": false, "SELECT set_config('a.b', CAST('now' AS date), true)": false,
+		"SELECT set_config(e->>0, e->>1, true) FROM json_array_elements($1::json) e": true,
+		"SELECT set_config('a.' || $1, 'c', true)":                                   true, "SELECT set_config('a.' || $1, 'c', false)": false,
 	} {
 		if Classify(text).IsConstant != expected {
 			t.Errorf("%s has IsConstant = %v", text, !expected)

@@ -128,41 +128,30 @@ func (c *classifier) readSetConfig(l lexer) {
 // finishSetConfig follows the last token of the text.
 func (c *classifier) finishSetConfig(depth int) {
 	statement := c.statement
-	statement.IsConstant = statement.Flags&(ChangesSettings|SetsUnlistedSetting|SetsSeed) == ChangesSettings &&
-		isConstantSelect(statement.Text)
+	statement.IsConstant = statement.Flags&(ChangesSettings|PinsSession|MayNameCurrentTime) == ChangesSettings &&
+		!slices.ContainsFunc(statement.Names, isVariableName) && !slices.ContainsFunc(statement.CalledNames, isVariableCall)
 	switch {
 	case depth > 0 && len(statement.SettingParameters) > 0:
 		c.addSetting("", false)
 	case depth > 0 && len(c.localParameters) > 0:
 		c.addSetting("", true)
-	case !statement.IsConstant:
+	case !statement.IsConstant || slices.Contains(statement.Names, "from"):
 		// The names of a constant call are not needed, because another connection runs the call itself.
 		statement.SettingParameters = append(statement.SettingParameters, c.localParameters...)
 	}
 }
 
-var constantWords = []string{
-	"select", "pg_catalog", "set_config", "true", "false", "null", "text", "varchar", "bool", "boolean", "cast",
-}
+// constantCalls can precede a parenthesis in a query that has one result on every server.
+var constantCalls = strings.Fields(`and any array as cast coalesce concat concat_ws count else format from in
+	json_array_elements json_array_elements_text json_each json_each_text jsonb_array_elements jsonb_array_elements_text
+	jsonb_each jsonb_each_text lower nullif or replace select set_config then unnest upper values varchar when where`)
 
-// isConstantSelect reports whether text has no other names than constantWords and the aliases of its columns.
-func isConstantSelect(text string) bool {
-	l := lexer{rest: text}
-	for current, depth := l.readToken(), 0; current.kind != endOfText; current = l.readToken() {
-		switch {
-		case current.isSymbol("("):
-			depth++
-		case current.isSymbol(")"):
-			depth--
-		case current.isWord("as"):
-			if depth == 0 {
-				l.readToken()
-			}
-		case current.isName() && !slices.Contains(constantWords, current.text):
-			return false
-		}
-	}
-	return true
+func isVariableCall(name string) bool { return !slices.Contains(constantCalls, name) }
+
+// isVariableName is true for a value or a type that can depend on the time or on the database.
+func isVariableName(name string) bool {
+	return name != "current_user" && slices.ContainsFunc(
+		[]string{"current_", "localtime", "date", "time", "reg"}, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
 // isLocalSetConfig reports whether the last of the arguments is the constant true. It reads a bounded number of bytes,

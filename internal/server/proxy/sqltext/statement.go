@@ -107,7 +107,8 @@ type Statement struct {
 	ResolvesLiterals bool
 	// MayHideCommands means that the text has a DO block, or a backslash that the lexer may have misread.
 	MayHideCommands bool
-	// IsConstant means that the text calls only set_config, with literals and parameters as its arguments.
+	// IsConstant means that the text changes settings, to values that depend only on its parameters, its tables and
+	// the role. If it computes a name, the change is local.
 	IsConstant bool
 	// ApplicationNameResets has the commands that give application_name its default.
 	ApplicationNameResets []CommandEnd
