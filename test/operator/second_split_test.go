@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"os"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/client"
@@ -16,6 +17,10 @@ func TestRestoredSourceStaysTheWriteSideOfASplitWithoutACutover(t *testing.T) {
 	t.Parallel()
 	for name, endFirstSplit := range map[string]func(*recoverySession){
 		"after a rollback": func(s *recoverySession) { s.runCommands("cutover", "rollback", "abort") },
+		"on new shard disks": func(s *recoverySession) {
+			s.runCommands("cutover", "rollback", "abort")
+			s.editDisks(os.RemoveAll, config.RoleShard)
+		},
 		"after an abort that the shards lost": func(s *recoverySession) {
 			s.editDisks(backUpDisk, config.RoleShard)
 			s.runCommands("abort")

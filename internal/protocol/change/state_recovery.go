@@ -64,8 +64,8 @@ type Recovery struct {
 	// have lost commits. A row of ShardState.CopiedBeforeLoss up to that version which the sink lacks was deleted by one
 	// of them. It needs cluster version 4.
 	CompleteThrough Version
-	// AbortEpoch, in a shard's own store, is the epoch of the last abort. While the shard stays in it, the present split
-	// has not cut it over. It needs cluster version 5.
+	// AbortEpoch, in a table, is the epoch of the last abort, or of a skip from it. While the shard stays in it, the
+	// present split has not cut it over. It needs cluster version 5.
 	AbortEpoch uint32
 }
 

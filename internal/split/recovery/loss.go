@@ -65,7 +65,7 @@ func (t *table) hasLostWritesOf(sink *table) bool {
 	if t.isConfirmed() || !t.state.Owns(t.shard) || sink.shard.Epoch != t.shard.Epoch || !sink.shard.HasRows {
 		return false
 	}
-	if t.shard.Epoch == max(change.InitialEpoch, sink.shard.Recovery.AbortEpoch) {
+	if t.shard.Epoch == max(change.InitialEpoch, t.shard.Recovery.AbortEpoch, sink.shard.Recovery.AbortEpoch) {
 		return false // Until a split's first handoff the source is the table of record, and its restore reverts the copies.
 	}
 	last := sink.shard.Recovery.LastChange
@@ -75,23 +75,29 @@ func (t *table) hasLostWritesOf(sink *table) bool {
 	return t.hasLostChange(last)
 }
 
-// RecordAbortEpoch sets change.Recovery.AbortEpoch if target is a shard's own store that an abort has stopped.
+// RecordAbortEpoch sets change.Recovery.AbortEpoch if target is a table that an abort has stopped. Both tables of a shard
+// have it, because either may lose its disks or be restored from before the abort.
 func RecordAbortEpoch(ctx context.Context, target *change.Target) error {
 	store, isRecoverable := target.Sink.(change.Recoverable)
-	if !isRecoverable || target.Log < 0 {
+	if !isRecoverable || target.Log == change.NoLog {
 		return nil
 	}
 	state, err := store.GetState(ctx)
-	if err != nil {
+	if err != nil || state.GetLifecycle().Mode != change.ModeStopped {
 		return err
 	}
-	shard := &state.Shards[0]
-	if shard.Lifecycle.Mode != change.ModeStopped || shard.Epoch == max(change.InitialEpoch, shard.Recovery.AbortEpoch) {
-		return nil
+	for i := range state.Shards {
+		shard := &state.Shards[i]
+		if shard.Epoch == max(change.InitialEpoch, shard.Recovery.AbortEpoch) {
+			continue
+		}
+		amendment := change.NewAmendment(shard)
+		amendment.Recovery.AbortEpoch = shard.Epoch
+		if err := store.Amend(ctx, amendment); err != nil {
+			return err
+		}
 	}
-	amendment := change.NewAmendment(shard)
-	amendment.Recovery.AbortEpoch = shard.Epoch
-	return store.Amend(ctx, amendment)
+	return nil
 }
 
 // hasLostChange reports whether the restarted table t lacks the change of its epoch with version last.

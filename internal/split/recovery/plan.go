@@ -67,6 +67,11 @@ func planConfirmation(a, b *table) error {
 	if !isAgreed {
 		shown = change.Version{Epoch: findEpochAbove(max(a.shard.Epoch, b.shard.Epoch), a.shard.Shard, owner.state.Self)}
 		a.amendment.NewEpoch, b.amendment.NewEpoch = shown.Epoch, shown.Epoch
+		// A skip from the epoch of an abort, as for a shard that has lost its disks, is no cutover.
+		abortEpoch := max(a.shard.Recovery.AbortEpoch, b.shard.Recovery.AbortEpoch)
+		if owner.state.Self == change.TotalLog && abortEpoch == max(a.shard.Epoch, b.shard.Epoch) {
+			a.amendment.Recovery.AbortEpoch, b.amendment.Recovery.AbortEpoch = shown.Epoch, shown.Epoch
+		}
 	} else if sink.hasLostAbortOf(owner) {
 		// No stream feeds that sink, so it must not show its rows again. A skip to its own epoch only makes it stale.
 		sink.amendment.NewEpoch = sink.shard.Epoch
