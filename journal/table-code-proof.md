@@ -32,6 +32,9 @@ the operator's consent:
   passed a migration for that reason. The definition of code now includes its name.
 - `x IN (SELECT ...)` confined only the outer table. The usual policy needs the other direction, which holds if the subquery has no
   limit, aggregate or `DISTINCT`. A scalar subquery with rows on several shards loses its error that way, which is accepted.
+- The first version stopped at a routine's boundary, so `account_id IN (SELECT list_accounts())` was a certain violation, and
+  each write of its roles was refused. A model that tested the fix found it. The comparison now restricts the query that gives the
+  routine's result, and anything else in such a routine counts as unknown.
 
 ## Not proved, although right
 

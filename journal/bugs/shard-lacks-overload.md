@@ -9,6 +9,8 @@
   if the server may choose it. A write is refused only if that choice is certain, or a shard would replace it silently.
   A session whose `default_text_search_config` the shards lack stays on the source. `check` names an operator that only a
   trigger's body uses. An operator or cast that reads the group is no longer created for shards that are schemas.
+- **Regression:** the first inference refused `round(price * $1, $2)` and `round(coalesce(x::numeric, 0), 2)` beside a user's
+  `round(float8, int)`. A missing overload now counts only if it wins under the types that favor it most.
 - **Options:** By name alone, intarray's `+` would have refused `SET balance = balance + 1`. Copying every overload to the shards
   would make `start` depend on extensions that no table uses. `debug_print_parse` gives the server's exact choice, but writes each
   statement to its log.

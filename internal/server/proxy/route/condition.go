@@ -58,6 +58,10 @@ func (a *analysis) getCondition(node ast.Node, visible *scope) *condition {
 			result := a.getComparison(predicate, visible)
 			a.restrictSubquery(predicate.Lexpr, result)
 			a.restrictSubquery(predicate.Rexpr, result)
+			if a.frame != nil && (predicate.Kind == ast.AEXPR_OP || predicate.Kind == ast.AEXPR_OP_ANY) {
+				a.restrictResult(predicate.Lexpr, a.getOperand(predicate.Rexpr, visible))
+				a.restrictResult(predicate.Rexpr, a.getOperand(predicate.Lexpr, visible))
+			}
 			return result
 		}
 	case *ast.SubLink:
@@ -72,6 +76,9 @@ func (a *analysis) getCondition(node ast.Node, visible *scope) *condition {
 				result.addEquality(a.getOperand(field, visible), subquery.getOperand(i))
 			}
 			a.restrictSubquery(predicate, result)
+			if a.frame != nil {
+				a.restrictResult(predicate, a.getOperand(predicate.Testexpr, visible))
+			}
 			return result
 		}
 	}

@@ -33,7 +33,7 @@ func quoteIfNeeded(name string) string {
 func (f *frame) analyzeDynamicStatement(step routineStep) (a *analysis, result *relation) {
 	var text string
 	isKnown := false
-	if a, _ = f.analyzeStatement(step.text); a != nil && len(a.targets) > 0 {
+	if a, _ = f.analyzeStatement(step.text, false); a != nil && len(a.targets) > 0 {
 		text, isKnown = a.foldText(a.targets[0])
 	}
 	if !isKnown {
@@ -51,7 +51,7 @@ func (f *frame) analyzeDynamicStatement(step routineStep) (a *analysis, result *
 	}
 	for _, statement := range splitStatements(readLexemes(lexer{text: text}, nil, maxLexemeCount)) {
 		if len(statement) > 0 {
-			a, result = inner.analyzeStatement(text[statement[0].start:statement[len(statement)-1].end])
+			a, result = inner.analyzeStatement(text[statement[0].start:statement[len(statement)-1].end], false)
 		}
 	}
 	return a, result

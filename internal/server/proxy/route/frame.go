@@ -31,6 +31,9 @@ type frame struct {
 	row              *relation
 	transitionTables map[string]*relation
 	hasChanged       bool
+	// compared is as in pendingCall, and resultNames has the variables whose value is the result.
+	compared    *operand
+	resultNames []string
 }
 
 // newFrame takes a routine's own search_path. The caller's is unknown, so the group's schema and all others follow.

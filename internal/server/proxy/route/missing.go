@@ -61,11 +61,15 @@ func (t typeInference) assessOverloads(use routineUse) (risk overloadRisk) {
 			risk.mayBeCustomEquality = risk.mayBeCustomEquality || routine.isCustomEquality() &&
 				slices.Contains(arguments, routine.ParameterTypes[0])
 			mayUseShardRoutine = mayUseShardRoutine || routine.isOnShards
-			if !catalog.isMissing(routine) {
+			favorable := favorOverload(routine, arguments)
+			if !catalog.isMissing(routine) || !slices.Contains(catalog.chooseOverloads(candidates, favorable), routine) {
 				continue
 			}
 			risk.mayFailOnShard = true
-			if catalog.hasSubstitute(routine, candidates, arguments) {
+			// A shard would silently use this one instead.
+			if slices.ContainsFunc(candidates, func(other *Routine) bool {
+				return other.isOnShards && catalog.acceptsArguments(other, favorable)
+			}) {
 				risk.flags |= NeedsSource
 			}
 		}
@@ -76,17 +80,15 @@ func (t typeInference) assessOverloads(use routineUse) (risk overloadRisk) {
 	return risk
 }
 
-// hasSubstitute reports whether a shard would silently use another of candidates where the source uses missing.
-func (c *Catalog) hasSubstitute(missing *Routine, candidates []*Routine, arguments []uint32) bool {
+// favorOverload gives each argument of any type that of routine's parameter. If it loses then, it always does.
+func favorOverload(routine *Routine, arguments []uint32) []uint32 {
 	arguments = slices.Clone(arguments)
-	for i, parameter := range missing.ParameterTypes[:min(len(arguments), len(missing.ParameterTypes))] {
+	for i, parameter := range routine.ParameterTypes[:min(len(arguments), len(routine.ParameterTypes))] {
 		if arguments[i] == anyType {
 			arguments[i] = parameter
 		}
 	}
-	return slices.ContainsFunc(candidates, func(other *Routine) bool {
-		return other.isOnShards && c.acceptsArguments(other, arguments)
-	})
+	return arguments
 }
 
 func (a *analysis) checkCast(conversion *ast.TypeCast, visible *scope) {

@@ -95,7 +95,7 @@ func (t typeInference) listCombinations(use routineUse) [][]uint32 {
 	combinations := [][]uint32{nil}
 	for _, argument := range use.arguments {
 		types := t.inferTypes(argument)
-		if types == nil || len(types)*len(combinations) > maxTypeCombinationCount {
+		if len(types) == 0 || len(types)*len(combinations) > maxTypeCombinationCount {
 			types = typeSet{anyType}
 		}
 		var extended [][]uint32
@@ -195,8 +195,12 @@ func (t typeInference) inferConstantTypes(constant *ast.A_Const) typeSet {
 // inferCommonTypes is for a construct whose type is that of one of its alternatives. The server requires one category
 // of them, so a parameter beside a known type has that category.
 func (t typeInference) inferCommonTypes(alternatives []ast.Node) (types typeSet) {
+	var known []typeSet
 	for _, alternative := range alternatives {
 		added := t.inferTypes(alternative)
+		if added != nil && !slices.Contains(added, pgtype.UnknownOID) {
+			known = append(known, added)
+		}
 		if _, isParameter := removeParentheses(alternative).(*ast.ParamRef); added == nil && !isParameter {
 			return nil
 		}
@@ -206,7 +210,12 @@ func (t typeInference) inferCommonTypes(alternatives []ast.Node) (types typeSet)
 			}
 		}
 	}
-	return types
+	// The result is a type to which each alternative converts implicitly, as an integer does to numeric.
+	return slices.DeleteFunc(types, func(result uint32) bool {
+		return slices.ContainsFunc(known, func(alternative typeSet) bool {
+			return !slices.ContainsFunc(alternative, func(oid uint32) bool { return t.catalog.acceptsArgument(result, oid) })
+		})
+	})
 }
 
 func (t typeInference) inferResultTypes(node ast.Node) (types typeSet) {

@@ -3,6 +3,7 @@ package route
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/multigres/multigres/go/common/parser/ast"
@@ -18,6 +19,91 @@ func (a *analysis) restrictSubquery(side ast.Node, equality *condition) {
 	if a.frame != nil && isLink && a.subqueries[link].input != nil && !equality.isDisjunction {
 		a.subqueries[link].input.addCondition(equality)
 	}
+}
+
+// restrictResult takes an expression of which only the values, or the elements, that equal compared matter. It follows
+// them into a subquery, an array_agg and a routine, as in account_id IN (SELECT list_accounts()).
+func (a *analysis) restrictResult(expression ast.Node, compared *operand) {
+	column, isColumn := compared.getOnlyColumn()
+	if !isColumn || !slices.ContainsFunc(column.occurrence.table.locators, func(candidate locator) bool {
+		return slices.Equal(candidate.columns, []*Column{column.column})
+	}) {
+		return
+	}
+	switch expression := removeParentheses(expression).(type) {
+	case *ast.TypeCast:
+		if expression.TypeName.ArrayBounds != nil || a.applyCast(compared, expression) != nil {
+			a.restrictResult(expression.Arg, compared)
+		}
+	case *ast.SubLink:
+		if expression.SubLinkType != ast.EXISTS_SUBLINK {
+			a.restrictQuery(expression.Subselect, a.subqueries[expression], compared)
+		}
+	case *ast.FuncCall:
+		for index := range a.calls {
+			if a.calls[index].node == expression {
+				a.calls[index].compared = compared
+			}
+		}
+	}
+}
+
+// restrictQuery is restrictResult for the first column of a query. Without ORDER BY, the rows that a LIMIT or a scalar
+// function picks on a shard are ones that a single server could pick too.
+func (a *analysis) restrictQuery(node ast.Node, result *relation, compared *operand) {
+	query, _ := removeParentheses(node).(*ast.SelectStmt)
+	if query == nil || query.Op != ast.SETOP_NONE || len(getItems(query.TargetList)) != 1 || result.level == nil ||
+		len(getItems(query.GroupClause))+len(getItems(query.SortClause))+len(getItems(query.LockingClause)) > 0 ||
+		query.HavingClause != nil || query.LimitOffset != nil ||
+		slices.ContainsFunc(getItems(query.DistinctClause), func(item ast.Node) bool { return item != nil }) {
+		return
+	}
+	target, items := removeParentheses(query.TargetList.Items[0].(*ast.ResTarget).Val), getItems(query.FromClause)
+	if len(items) == 0 {
+		a.restrictResult(target, compared)
+		return
+	}
+	if function, isFunction := items[0].(*ast.RangeFunction); isFunction && len(items) == 1 {
+		if _, isColumn := target.(*ast.ColumnRef); isColumn && len(function.Functions.Items) == 1 && !function.Ordinality {
+			a.restrictResult(function.Functions.Items[0].(*ast.NodeList).Items[0], compared)
+		}
+		return
+	}
+	equality := &condition{}
+	equality.addEquality(a.getOperand(a.findAggregatedElement(target), result.level), compared)
+	result.level.addCondition(equality)
+}
+
+// findAggregatedElement returns x for array_agg(x), also with '{}' in place of NULL, and otherwise target.
+func (a *analysis) findAggregatedElement(target ast.Node) ast.Node {
+	aggregate := target
+	if choice, isChoice := target.(*ast.CoalesceExpr); isChoice && len(choice.Args.Items) == 2 {
+		if text, _ := a.foldText(choice.Args.Items[1]); text == "{}" {
+			aggregate = choice.Args.Items[0]
+		}
+	}
+	if call, isCall := aggregate.(*ast.FuncCall); isCall && call.Over == nil && len(getItems(call.Args)) == 1 {
+		if _, name := splitName(a.getNames(call.Funcname)); name == "array_agg" {
+			return call.Args.Items[0]
+		}
+	}
+	return target
+}
+
+// findReturnedVariable returns the variable of a body that only declares it, assigns it once and returns it, or "".
+func findReturnedVariable(routine *Routine) string {
+	const expectedUseCount = 3
+	body := readLexemes(lexer{text: routine.Body}, nil, maxLexemeCount)
+	index := slices.IndexFunc(body, func(l lexeme) bool { return l.matches("return") })
+	if index < 0 || !body.get(index+2).matches(";") ||
+		slices.ContainsFunc(body, func(l lexeme) bool { return l.matches("found", "strict", "diagnostics") }) {
+		return ""
+	}
+	name := body[index+1].text
+	if len(slices.DeleteFunc(body, func(l lexeme) bool { return l.text != name })) != expectedUseCount {
+		return ""
+	}
+	return name
 }
 
 // findRowAliases records each expression that a conjunct of predicate equates with a column of the row, as in

@@ -12,7 +12,7 @@ import (
 const (
 	// maxCallDepth and maxProofStatementCount bound a proof. Beyond them the code counts as unknown.
 	maxCallDepth           = 8
-	maxProofStatementCount = 5000
+	maxProofStatementCount = 20_000
 )
 
 // confinementProof follows one TableCode through the routines that it calls.
@@ -30,6 +30,8 @@ type confinementProof struct {
 }
 
 func (p *confinementProof) report(isCertain bool, format string, arguments ...any) {
+	// Most rows that a routine misses are ones that its caller's comparison would drop.
+	isCertain = isCertain && !slices.ContainsFunc(p.callers, func(caller *frame) bool { return caller.compared != nil })
 	found := &CrossShardCode{p.code, fmt.Sprintf(format, arguments...), isCertain}
 	if !slices.ContainsFunc(p.violations, func(known *CrossShardCode) bool { return *known == *found }) {
 		p.violations = append(p.violations, found)
@@ -44,7 +46,7 @@ func (p *confinementProof) prove() {
 		}
 		root.row = newLocalRow(p.table, code.Relation)
 		root.addTriggerVariables() // For a trigger's condition.
-		root.analyzeStatement("SELECT WHERE " + code.Expression)
+		root.analyzeStatement("SELECT WHERE "+code.Expression, false)
 		return
 	}
 	for _, routine := range p.catalog.routines[routineKey{name: code.Function}] {
@@ -83,13 +85,25 @@ const resultVariable = "\x03result"
 
 // getResult returns the operand of a call's result. It is unknown if an argument is from a row of the same statement.
 func (p *confinementProof) getResult(a *analysis, call pendingCall) *operand {
+	result, isKnown := a.results[call.node]
+	if !isKnown {
+		result = p.analyzeResult(a, call)
+		a.results[call.node] = result
+	}
+	return result
+}
+
+func (p *confinementProof) analyzeResult(a *analysis, call pendingCall) *operand {
 	for _, argument := range getItems(call.node.Args) {
 		given := a.getOperand(argument, call.visible)
 		if given == nil || slices.ContainsFunc(given.columns, func(read tableColumn) bool { return !read.occurrence.isConfined }) {
 			return nil
 		}
 	}
-	if results := p.analyzeCall(a, call); len(results) == 1 && results[0] != nil {
+	// The call is analyzed again once its statement is, when more is known of it.
+	violationCount := len(p.violations)
+	results := p.analyzeCall(a, call)
+	if p.violations = p.violations[:violationCount]; len(results) == 1 && results[0] != nil {
 		return results[0].operand
 	}
 	return nil
@@ -107,6 +121,8 @@ func (p *confinementProof) analyzeCall(a *analysis, call pendingCall) (results [
 		callee := p.newFrame(routine.SearchPath)
 		if index >= 0 {
 			callee = p.callers[index]
+		} else if call.compared != nil {
+			callee.compared, callee.resultNames = call.compared, []string{resultVariable, findReturnedVariable(routine)}
 		}
 		callee.bindParameters(routine, a, getItems(call.node.Args), call.visible)
 		var result *variable
@@ -130,6 +146,7 @@ type proofState struct {
 	calls []pendingCall
 	// deferredNames has the names of calls.
 	deferredNames []string
+	results       map[*ast.FuncCall]*operand
 	// targets has the select list of a query without FROM.
 	targets        []ast.Node
 	locksReference bool
@@ -145,6 +162,8 @@ type proofState struct {
 type pendingCall struct {
 	node    *ast.FuncCall
 	visible *scope
+	// compared is set if only a result that equals it matters. See restrictResult.
+	compared *operand
 }
 
 // deferCall reports whether the proof follows the call, so that the reach of its name does not apply.
@@ -153,22 +172,23 @@ func (a *analysis) deferCall(call *ast.FuncCall, visible *scope) bool {
 	if a.frame == nil || a.catalog.reach[codeKey{use.name, OnCall}]&tableCodeFlags == 0 {
 		return false
 	}
-	a.calls, a.deferredNames = append(a.calls, pendingCall{call, visible}), append(a.deferredNames, use.name)
+	a.calls, a.deferredNames = append(a.calls, pendingCall{node: call, visible: visible}), append(a.deferredNames, use.name)
 	return true
 }
 
 // analyzeStatement proves one statement of SQL, and returns its analysis and its result. Both are nil after a failure.
-func (f *frame) analyzeStatement(text string) (a *analysis, result *relation) {
+// isResult means that its value is what the routine returns.
+func (f *frame) analyzeStatement(text string, isResult bool) (a *analysis, result *relation) {
 	p := f.proof
 	query := &Query{Text: text, lexedText: text, catalog: p.catalog}
 	_, query.holes = scanShape(query.newLexer(), nil, nil)
 	statement := readLexemes(query.newLexer(), query.holes, maxLexemeCount)
 	remainingSteps := minStepCount
 	a = newAnalysis(query, f.schemas, statement, &remainingSteps)
-	a.frame = f
+	a.frame, a.results = f, map[*ast.FuncCall]*operand{}
 	refusal := errTooLarge
 	if p.statementCount++; p.statementCount <= maxProofStatementCount {
-		refusal = a.tryAnalysis(func(node ast.Stmt) { result = a.proveStatement(node) })
+		refusal = a.tryAnalysis(func(node ast.Stmt) { result = a.proveStatement(node, isResult) })
 	}
 	if refusal == nil {
 		return a, result
@@ -191,7 +211,7 @@ func describeText(text string, statement lexemes) string {
 	return shape
 }
 
-func (a *analysis) proveStatement(node ast.Stmt) (result *relation) {
+func (a *analysis) proveStatement(node ast.Stmt, isResult bool) (result *relation) {
 	p, visible := a.frame.proof, a.frame.buildScope()
 	switch statement := node.(type) {
 	case *ast.NotifyStmt, *ast.VariableSetStmt, *ast.ConstraintsSetStmt:
@@ -202,7 +222,9 @@ func (a *analysis) proveStatement(node ast.Stmt) (result *relation) {
 		if a.frame.row != nil {
 			a.findRowAliases(statement.(*ast.SelectStmt).WhereClause, visible)
 		}
-		result = a.analyzeQuery(statement, visible)
+		if result = a.analyzeQuery(statement, visible); isResult {
+			a.restrictQuery(statement, result, a.frame.compared)
+		}
 		if query, isQuery := statement.(*ast.SelectStmt); isQuery && len(getItems(query.FromClause)) == 0 {
 			for _, target := range getItems(query.TargetList) {
 				a.targets = append(a.targets, target.(*ast.ResTarget).Val)
@@ -248,7 +270,7 @@ func (f *frame) analyzeStep(step routineStep) {
 	case step.isDynamic:
 		a, result = f.analyzeDynamicStatement(step)
 	case step.text != "":
-		a, result = f.analyzeStatement(step.text)
+		a, result = f.analyzeStatement(step.text, len(step.targets) == 1 && slices.Contains(f.resultNames, step.targets[0][0]))
 	}
 	for index, target := range step.targets {
 		var assigned *variable

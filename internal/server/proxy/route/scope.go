@@ -23,6 +23,8 @@ type relation struct {
 	condition *condition
 	// input is set for a query that returns one row for each of these rows that satisfies its WHERE.
 	input *scope
+	// level has the FROM list of a SELECT.
+	level *scope
 }
 
 type outputColumn struct {

@@ -75,6 +75,7 @@ func (a *analysis) analyzeSelect(statement *ast.SelectStmt, outer *scope) *relat
 		a.walk(statement.WhereClause, level)
 		filter := a.getCondition(statement.WhereClause, level)
 		level.addCondition(filter)
+		result.level = level
 		if !a.mayAggregate(statement, level) {
 			result.condition = filter
 			if statement.LimitCount == nil && statement.LimitOffset == nil && len(getItems(statement.DistinctClause)) == 0 {

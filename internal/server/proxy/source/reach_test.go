@@ -84,5 +84,8 @@ func TestOnlyAnOverloadThatMayApplyNeedsTheSource(t *testing.T) {
 		refused: DELETE FROM shipments WHERE account_id = 1 AND note % 'a'
 		refused: DELETE FROM shipments WHERE label = 'A'
 		shard by key: UPDATE shipments SET price = round(price * $1, 2), weight = $2 + $3 WHERE account_id = 1
+		shard by key: UPDATE shipments SET price = round(price * $1, $2) + round(price, $2) WHERE account_id = 1
+		shard by key: UPDATE shipments SET price = round(coalesce((data ->> 'a')::numeric, 0), 2) WHERE account_id = 1
+		shard by key: UPDATE shipments SET price = round(CASE WHEN true THEN 0 ELSE greatest(price, weight) END, 2) WHERE account_id = 1
 		shard by key: INSERT INTO accounts AS a VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET weight = excluded.weight + a.weight`)
 }

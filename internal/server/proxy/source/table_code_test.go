@@ -40,6 +40,14 @@ const codeTables = freightTables + `
 	CREATE FUNCTION find_account(target bigint) RETURNS bigint LANGUAGE sql AS 'SELECT account_id FROM shipments WHERE id = $1';
 	CREATE FUNCTION find_payer(target bigint) RETURNS bigint LANGUAGE plpgsql
 		AS 'BEGIN RETURN (SELECT billed_id FROM shipments WHERE id = target); END';
+	CREATE FUNCTION list_accounts() RETURNS SETOF bigint LANGUAGE sql AS 'SELECT DISTINCT id FROM accounts WHERE name = user';
+	CREATE FUNCTION query_accounts() RETURNS SETOF bigint LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT list_accounts(); END';
+	CREATE FUNCTION collect_accounts() RETURNS bigint[] RETURN (SELECT coalesce(array_agg(id), '{}') FROM accounts WHERE name = user);
+	CREATE FUNCTION get_account() RETURNS bigint LANGUAGE plpgsql
+		AS 'DECLARE own bigint; BEGIN SELECT id INTO own FROM accounts WHERE name = user LIMIT 1; RETURN own; END';
+	CREATE FUNCTION get_heaviest() RETURNS bigint LANGUAGE sql AS 'SELECT id FROM accounts ORDER BY weight';
+	CREATE FUNCTION get_next() RETURNS bigint LANGUAGE plpgsql
+		AS 'DECLARE own bigint; BEGIN SELECT id INTO own FROM accounts WHERE name = user; own := own + 1; RETURN own; END';
 	CREATE FUNCTION count_heavier(int, int) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM shipments';
 	CREATE OPERATOR ### (LEFTARG = int, RIGHTARG = int, FUNCTION = count_heavier);`
 
@@ -128,6 +136,14 @@ const definitionCases = `
 	crossing: CREATE POLICY NAME ON events USING (account_id = (SELECT max(id) FROM accounts))
 	crossing: CREATE POLICY NAME ON events USING (weight = (SELECT weight FROM accounts WHERE name = current_user))
 	crossing: CREATE POLICY NAME ON events USING (NOT account_id = (SELECT id FROM accounts WHERE name = current_user))
+	confined: CREATE POLICY NAME ON events USING (account_id IN (SELECT list_accounts()))
+	confined: CREATE POLICY NAME ON events USING (weight > 0 OR account_id IN (SELECT * FROM query_accounts()))
+	confined: CREATE POLICY NAME ON events USING (account_id = ANY (collect_accounts()))
+	confined: CREATE POLICY NAME ON events USING (account_id = (SELECT get_account())) WITH CHECK (get_account() = account_id)
+	unproved: CREATE POLICY NAME ON events USING (account_id = get_heaviest())
+	unproved: CREATE POLICY NAME ON events USING (account_id = get_next())
+	crossing: CREATE POLICY NAME ON events USING (account_id NOT IN (SELECT list_accounts()) AND get_account() > 0)
+	crossing: CREATE POLICY NAME ON events USING (weight = get_account())
 	confined: CREATE POLICY NAME ON stops USING (EXISTS (TABLE accounts))
 	crossing: CREATE POLICY NAME ON events USING (EXISTS (SELECT FROM accounts WHERE id = current_setting('a.b')::int8))
 	crossing: CREATE POLICY NAME ON events USING (true) WITH CHECK (has_shipment(weight))
