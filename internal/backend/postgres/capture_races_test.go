@@ -4,6 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/split/handoff"
+	"github.com/tablesplit/tablesplit/pgroute"
 )
 
 const partitionedGroupSetup = `
@@ -64,4 +68,35 @@ func TestNewPartitionDoesNotHideADropInAnotherTable(t *testing.T) {
 	s.waitForResult(s.shards[0], "to_regclass('orders_2') IS NOT NULL", "true")
 	s.exec(s.shards[0], "DROP EVENT TRIGGER drop_tickets")
 	s.waitForResult(s.source, fmt.Sprint("SELECT count(*) FROM tickets WHERE account_id = ", findShardKey(0, 1)), "0")
+}
+
+// The rewrite stands for any write without a record, such as the move of a row out of a default partition.
+func TestUpdateGetsItsTOASTValuesFromARowThatAnOlderTransactionRewrote(t *testing.T) {
+	s := newSplit(t, "parcels", "account_id", narrowParcelsSetup)
+	requireNoError(t, s.total.Retain(s.ctx, 0))
+	start := s.getHead()
+	rewrite := s.begin(s.source, "SELECT pg_current_xact_id()")
+	s.exec(s.source, "UPDATE parcels SET status = 'held' WHERE id = 1")
+	s.exec(rewrite, "ALTER TABLE parcels ALTER status TYPE text USING status || ''; SELECT "+s.getMetadata()+".accept_migration(NULL)")
+	requireNoError(t, rewrite.Commit(s.ctx))
+	if record := s.waitForRecords(s.startTail(start), 1)[0]; record.Kind != change.RecordPut {
+		t.Fatalf("the update became a record of kind %d, expected a put", record.Kind)
+	}
+}
+
+// The slot outlasts the log's position in it, because the shards share it.
+func TestAdvanceThatWaitsForTheRequestOfARepairDoesNotUndoIt(t *testing.T) {
+	s := newTicketSplit(t)
+	// Beside the other shard's reader, the idle log is advanced at intervals.
+	s.runCutover(handoff.Request{Shards: []int{1}, RelaxConstraints: true})
+	metadata := pgroute.GetMetadataSchema("shard_0", "orders")
+	s.waitForResult(s.shards[0], "SELECT count(start_lsn) FROM "+metadata+".log_progress WHERE numbering IS NOT NULL", "1")
+	oldNumbering := s.queryText(s.shards[0], "SELECT numbering FROM "+metadata+".log_progress")
+	request := s.begin(s.shards[0], "SELECT "+metadata+".drop_slot()")
+	s.waitForResult(s.shards[0], `SELECT count(*) > 0 FROM pg_stat_activity WHERE datname = current_database()
+		AND wait_event_type = 'Lock' AND query ~ 'SET start_lsn = greatest'`, "true")
+	requireNoError(t, request.Commit(s.ctx))
+	// The lock queues behind that statement.
+	s.exec(s.shards[0], "BEGIN; LOCK "+metadata+".log_progress IN SHARE MODE; COMMIT")
+	s.assertQuery(s.shards[0], "SELECT count(start_lsn) FROM "+metadata+".log_progress WHERE numbering = '"+oldNumbering+"'", "0")
 }

@@ -201,9 +201,10 @@ func advanceDormantLogs(ctx context.Context, connection *pgx.Conn, candidates []
 	return connection.SendBatch(ctx, batch).Close()
 }
 
-// advanceStart must not make a log usable again that has lost its slot.
-const advanceStart = "UPDATE {meta}.log_progress SET start_lsn = greatest(start_lsn, $1::text::pg_lsn) WHERE " +
-	meta.HasUsableSlot
+// advanceStart must not make a log usable again that has lost its slot. After a wait for drop_slot(), the server checks
+// only the conditions on the row itself again, and not the subquery.
+const advanceStart = "UPDATE {meta}.log_progress SET start_lsn = greatest(start_lsn, $1::text::pg_lsn) " +
+	"WHERE start_lsn IS NOT NULL AND " + meta.HasUsableSlot
 
 // resetIdleFeeds makes the main sender fill the feeds of dormant from now on, so that a cutover needs no replay.
 func (m *multiplexer) resetIdleFeeds(dormant []*ReplicationSlot) {

@@ -74,9 +74,8 @@ func (r toastReader) findUpdatedRow(
 	if err != nil {
 		return stored, false, err
 	}
-	// A subtransaction's id is above that of its transaction.
-	hasLowerID := int32(stored.writerID-transactionID) < 0
-	return stored, hasLowerID || !bytes.Equal(updated, stored.value), nil
+	// Another xmin proves no later record, because a move between partitions or a rewrite of the table logs none.
+	return stored, !bytes.Equal(updated, stored.value), nil
 }
 
 // readRowAfter returns a row once a committed transaction is visible.
