@@ -44,6 +44,7 @@ func (p *ConnectionPools) newPool(set *PoolSet, kind poolKind) (*Pool, error) {
 	config.ConnConfig.ConnectTimeout = cmp.Or(config.ConnConfig.ConnectTimeout, ConnectTimeout)
 	parameters := config.ConnConfig.RuntimeParams
 	maps.Copy(parameters, p.options.Settings)
+	maps.Copy(parameters, statementSettings)
 	maps.Copy(parameters, sessionSettings)
 	parameters["application_name"] = p.options.ApplicationName
 	maxStoreCount := maxSharerCount

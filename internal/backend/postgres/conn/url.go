@@ -2,6 +2,7 @@ package conn
 
 import (
 	"context"
+	"maps"
 	"net/url"
 	"os"
 	"slices"
@@ -36,6 +37,7 @@ func ParseURL(address string) (*pgxpool.Config, error) {
 	}
 	parsed.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
 	parsed.ConnConfig.DialFunc = serverDialer.DialContext
+	maps.Copy(parsed.ConnConfig.RuntimeParams, keepaliveSettings)
 	return parsed, nil
 }
 

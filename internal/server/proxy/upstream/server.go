@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -37,15 +38,22 @@ type Server struct {
 	hosts          []Host
 	connectTimeout time.Duration
 	needsBinding   bool
+	// tcpParameters has the encoded startup parameters by which the server notices the loss of the proxy's host.
+	tcpParameters string
 	// primaryIndex is the host that last accepted a connection, which is tried first.
 	primaryIndex atomic.Int32
 }
 
-// NewServer takes the hosts of a URL, but not its credentials.
+// NewServer takes the hosts and the TCP settings of a URL, but not its credentials.
 func NewServer(config *pgconn.Config) *Server {
 	s := &Server{connectTimeout: config.ConnectTimeout, needsBinding: config.ChannelBinding == "require"}
 	if s.connectTimeout == 0 {
 		s.connectTimeout = defaultConnectTimeout
+	}
+	for name, value := range config.RuntimeParams {
+		if strings.HasPrefix(name, "tcp_") {
+			s.tcpParameters += pgwire.EncodeParameters(pgwire.Parameter{Name: name, Value: value})
+		}
 	}
 	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
 	for _, fallback := range append([]*pgconn.FallbackConfig{first}, config.Fallbacks...) {
@@ -63,6 +71,7 @@ func NewServer(config *pgconn.Config) *Server {
 // Connect logs in to the primary. If no host accepts the login, it returns a host's refusal if there is one.
 func (s *Server) Connect(ctx context.Context, login Login) (*Connection, error) {
 	var refusal, failures error
+	login.Parameters += s.tcpParameters
 	firstIndex := int(s.primaryIndex.Load())
 	for offset := range s.hosts {
 		index := (firstIndex + offset) % len(s.hosts)
