@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 // ConnectionPools has a store's connections to its primary, and classifies their errors.
@@ -28,6 +30,9 @@ type ConnectionPools struct {
 	StatementGeneration atomic.Uint64
 	// lastConnect is the last call of OnConnect, or nil.
 	lastConnect atomic.Pointer[connectEvent]
+	// userSettings is nil, or the last result of userSettingReads.
+	userSettings     atomic.Pointer[UserSettings]
+	userSettingReads wait.SharedCall[*UserSettings]
 }
 
 // PoolOptions configures a store's connections.

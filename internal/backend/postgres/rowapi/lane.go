@@ -52,20 +52,28 @@ type lane struct {
 func (l *lane) submit(queued *queuedRequest) {
 	if queued.needsWaiter {
 		l.startWaiter(queued)
-		return
-	}
-	l.mutex.Lock()
-	if len(l.queue) >= maxQueueLength {
-		l.mutex.Unlock()
+	} else if !l.enqueue(queued) {
 		queued.err = failure.New(failure.Overloaded, "%d writes are queued for %s", maxQueueLength, l.store.Name)
 		queued.done(&queued.request)
-		return
 	}
+}
+
+// enqueue reports whether there was room for queued.
+func (l *lane) enqueue(queued *queuedRequest) bool {
+	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	// A request must not overtake those that the lane has yet to pass on.
+	if l.service.hasUserCode.Load() && !l.isRunning {
+		return l.service.isolated.add(l, queued)
+	}
+	if len(l.queue) >= maxQueueLength {
+		return false
+	}
 	if l.queue = append(l.queue, queued); !l.isRunning {
 		l.isRunning = true
 		go l.run()
 	}
+	return true
 }
 
 // take returns the next group. A second request of a session waits, as it must see the receipt of the first.
@@ -100,25 +108,38 @@ func (l *lane) run() {
 		for i, queued := range group {
 			requests[i] = &queued.request
 		}
-		l.commitRequests(requests, false)
+		l.commitRequests(requests, false, false)
 		l.service.latencies.add(time.Since(group[0].queuedAt))
 		for _, queued := range group {
-			if errors.Is(queued.err, errRowLocked) {
-				l.startWaiter(queued)
-			} else {
-				queued.done(&queued.request)
-			}
+			l.finishAttempt(queued)
 		}
-		time.Sleep(groupInterval - time.Since(start))
+		if !l.service.hasUserCode.Load() {
+			time.Sleep(groupInterval - time.Since(start))
+		}
 	}
 }
 
-func (l *lane) commitRequests(requests []*request, waitsForRows bool) {
-	ctx, cancel := context.WithTimeout(l.store.Lifetime, GroupTimeout)
+// finishAttempt answers a request after commitRequests, or passes it on.
+func (l *lane) finishAttempt(queued *queuedRequest) {
+	switch {
+	case errors.Is(queued.err, errRowLocked):
+		l.startWaiter(queued)
+	case !errors.Is(queued.err, errHasUserCode) || !l.service.isolated.add(l, queued):
+		queued.done(&queued.request)
+	}
+}
+
+// commitRequests takes one request if isIsolated is set.
+func (l *lane) commitRequests(requests []*request, waitsForRows, isIsolated bool) {
+	timeout := GroupTimeout
+	if isIsolated {
+		timeout = isolatedTimeout
+	}
+	ctx, cancel := context.WithTimeout(l.store.Lifetime, timeout)
 	defer cancel()
 	lockKey := int32(meta.FirstLaneLock + l.index)
 	l.service.commitGroup(ctx,
-		&writeGroup{store: l.store, requests: requests, lockKey: lockKey, waitsForRows: waitsForRows})
+		&writeGroup{store: l.store, requests: requests, lockKey: lockKey, waitsForRows: waitsForRows, isIsolated: isIsolated})
 }
 
 // startWaiter finishes a held request as the lane's waiter, or with its present error if there is one already.
@@ -128,9 +149,13 @@ func (l *lane) startWaiter(queued *queuedRequest) {
 		return
 	}
 	go func() {
-		l.commitRequests([]*request{&queued.request}, true)
+		l.commitRequests([]*request{&queued.request}, true, l.service.hasUserCode.Load())
 		l.hasWaiter.Store(false)
-		queued.done(&queued.request)
+		if errors.Is(queued.err, errHasUserCode) {
+			l.finishAttempt(queued)
+		} else {
+			queued.done(&queued.request)
+		}
 	}()
 }
 
@@ -139,12 +164,29 @@ func mayPassOnRetry(err error) bool {
 	return conn.IsUniqueViolation(err) || conn.IsDefinitionChange(err) && !failure.Is(err, failure.Invalid) || conn.HasSQLState(err, conn.RolledBackClass)
 }
 
+// attemptCommit calls commit, and keeps hasUserCode current. It returns errHasUserCode only for a lane's group.
+func (r *RowService) attemptCommit(ctx context.Context, group *writeGroup) error {
+	group.expectsUserCode = group.isIsolated || group.isBatch && r.hasUserCode.Load()
+	if r.hasUserCode.Load() && !group.expectsUserCode && !group.isBatch {
+		return errHasUserCode
+	}
+	err := group.commit(ctx)
+	if errors.Is(err, errHasUserCode) && group.isBatch {
+		group.expectsUserCode = true
+		err = group.commit(ctx)
+	}
+	if err == nil || errors.Is(err, errHasUserCode) {
+		r.hasUserCode.Store(group.triggers.hasUserCode)
+	}
+	return err
+}
+
 // commitGroup sets each request's result or error. A row that the table rejects, or that meets a lock, fails only its own request.
 func (r *RowService) commitGroup(ctx context.Context, group *writeGroup) {
 	var err error
 	group.latencies = &r.latencies
 	for range conflictAttempts {
-		if err = group.commit(ctx); !mayPassOnRetry(err) {
+		if err = r.attemptCommit(ctx, group); !mayPassOnRetry(err) {
 			break
 		}
 	}
@@ -178,6 +220,6 @@ func (r *RowService) commitGroup(ctx context.Context, group *writeGroup) {
 	}
 	for _, request := range group.requests {
 		request.err = err
-		request.needsWaiter = request.needsWaiter || isLocked && !group.waitsForRows
+		request.needsWaiter = request.needsWaiter || isLocked && !group.waitsForRows && !group.isIsolated
 	}
 }

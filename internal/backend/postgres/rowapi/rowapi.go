@@ -6,6 +6,7 @@ import (
 	_ "embed"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -50,11 +51,14 @@ type RowService struct {
 	lanes     []*lane
 	fence     *fence.WriteFence
 	latencies latencyWindow
+	// hasUserCode is what the last transaction has found. While it is set, single writes go to isolated.
+	hasUserCode atomic.Bool
+	isolated    *isolatedQueue
 }
 
 // NewRowService returns the row API of store. writes is nil in a combined copy, which only answers reads.
 func NewRowService(store *meta.Store, writes *fence.WriteFence) *RowService {
-	r := &RowService{Store: store, fence: writes}
+	r := &RowService{Store: store, fence: writes, isolated: newIsolatedQueue(int(store.Pools.Application.Config().MaxConns))}
 	for index := range min(totalLaneCount, len(store.Shards)) {
 		r.lanes = append(r.lanes, &lane{store: store, service: r, index: index})
 	}

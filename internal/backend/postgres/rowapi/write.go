@@ -4,6 +4,7 @@ import (
 	"context"
 	"hash/crc32"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -66,6 +67,11 @@ type writeGroup struct {
 	// waitsForRows means that the group waits for its rows before it takes lockKey. Otherwise a lane's group skips
 	// locked rows.
 	waitsForRows bool
+	// isIsolated means that the group is one request, which runs beside others of its lane. See isolatedQueue.
+	isIsolated bool
+	// expectsUserCode means that the transaction is begun for the user's code. userSettings is nil otherwise.
+	expectsUserCode bool
+	userSettings    *conn.UserSettings
 	// awaitsApplication is true while the statement in progress can wait only for a lock of the application's.
 	awaitsApplication bool
 
@@ -93,9 +99,16 @@ func (g *writeGroup) isIndivisible() bool { return g.isBatch || len(g.requests) 
 // commit applies the group in three round trips: one locks and reads, one writes and reads the result, and one commits.
 func (g *writeGroup) commit(ctx context.Context) error {
 	isSent := false
-	err := g.store.Binder.ConnectRowAPI(ctx, func(connection *pgx.Conn, bound *meta.Binding) error {
-		g.Binding, g.awaitsApplication, g.segments = bound, false, nil
-		if err := g.lockAndRead(ctx, connection); err != nil {
+	err := g.store.Binder.ConnectRowAPI(ctx, func(connection *pgx.Conn, bound *meta.Binding) (err error) {
+		g.Binding, g.awaitsApplication, g.segments, g.triggers = bound, false, nil, triggerStatus{hasUserCode: g.expectsUserCode}
+		if g.expectsUserCode {
+			if g.userSettings, err = g.store.Pools.GetUserSettings(ctx, connection); err != nil {
+				return err
+			}
+		}
+		if err = g.lockAndRead(ctx, connection); g.triggers.hasUserCode && !g.expectsUserCode && !conn.IsConnectionError(err) {
+			return errHasUserCode
+		} else if err != nil {
 			return err
 		}
 		// A receipt is visible even if its session ended while it waited for a synchronous standby, so a retry commits
@@ -104,21 +117,12 @@ func (g *writeGroup) commit(ctx context.Context) error {
 			return nil
 		}
 		var base uint64
-		var counts rowCounts
 		batch := &pgx.Batch{}
 		batch.Queue(meta.EmitMessage, g.MessagePrefix, []byte{meta.MessageRequests})
 		if ticket := g.requests[0].catchUpTicket; ticket != "" && g.isIndivisible() {
 			batch.Queue(fence.SetCatchUpTicket, ticket)
 		}
-		timeout := writeLockTimeout
-		if g.isBatch {
-			timeout = errRowLocked.Timeout
-		}
-		err := g.queueWithTimeout(batch, timeout, func() error { return g.queueChanges(batch, &counts) })
-		if err == nil {
-			err = g.sendChanges(ctx, connection, batch, &counts)
-		}
-		if err == nil {
+		if err = g.applyChanges(ctx, connection, batch); err == nil {
 			batch = &pgx.Batch{}
 			g.queueCommit(batch, &base)
 			isSent = true
@@ -142,6 +146,29 @@ func (g *writeGroup) commit(ctx context.Context) error {
 		return errRowLocked
 	}
 	return err
+}
+
+// applyChanges sends batch with the statements of the rows.
+func (g *writeGroup) applyChanges(ctx context.Context, connection *pgx.Conn, batch *pgx.Batch) error {
+	var counts rowCounts
+	queue := func() error { return g.queueChanges(batch, &counts) }
+	send := func() error { return g.sendChanges(ctx, connection, batch, &counts) }
+	timeout := writeLockTimeout
+	if g.isBatch || g.isIsolated && g.waitsForRows {
+		timeout = errRowLocked.Timeout
+	} else if g.isIsolated {
+		timeout = rowLockTimeout
+	}
+	if !g.triggers.hasUserCode {
+		if err := g.queueWithTimeout(batch, timeout, queue); err != nil {
+			return err
+		}
+		return send()
+	}
+	if err := g.queueWithTimeout(batch, 0, func() error { return g.userSettings.QueueWithSettings(batch, queue) }); err != nil {
+		return err
+	}
+	return g.cancelLongLockWaits(ctx, connection, timeout, send)
 }
 
 // queueWithTimeout calls queue. If one of its statements waits longer than timeout for a lock, commit returns
@@ -179,11 +206,13 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 		keys = append(keys, request.Key)
 	}
 	batch := &pgx.Batch{}
-	batch.Queue("BEGIN")
+	slices.Sort(shards)
+	g.queueBegin(batch, shards)
+	// The result must arrive even if lockKey is not free, as it is not beside a slow isolated request.
+	g.queueTriggerStatus(batch, &g.triggers)
 	if err := queueValueChecks(g.Binding, batch, g.requests); err != nil {
 		return err
 	}
-	slices.Sort(shards)
 	slices.SortFunc(keys, slices.Compare)
 	if g.waitsForRows {
 		err := g.queueWithTimeout(batch, rowLockTimeout, func() error { return g.QueueKeys(batch, g.LockRows, keys) })
@@ -191,8 +220,7 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 			return err
 		}
 	}
-	batch.Queue(g.LockWriter, g.lockKey, shards).
-		QueryRow(func(row pgx.Row) error { return row.Scan(nil, nil, nil, &g.versionsImports) })
+	g.queueWriterLocks(batch, shards, strings.Clone)
 	for _, request := range g.requests {
 		// A batch takes no lane's lock, and none on a row that it has yet to insert.
 		if request.IsCancellation() {
@@ -215,7 +243,6 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 		return err
 	}
 	g.store.Binder.QueueBindingCheck(batch, g.Binding)
-	g.queueTriggerStatus(batch, &g.triggers)
 	g.receipts = meta.ReceiptMap{}
 	batch.Queue(g.SelectReceipts, sessionShards, sessions).Query(func(rows pgx.Rows) error {
 		return meta.ScanReceipts(rows, func(receipt change.Receipt) error {
@@ -223,7 +250,10 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 			return nil
 		})
 	})
-	return connection.SendBatch(ctx, batch).Close()
+	if err = connection.SendBatch(ctx, batch).Close(); err != nil && g.needsEarlyLocks() {
+		_ = connection.Close(ctx) // A rollback would not release the session's locks.
+	}
+	return err
 }
 
 // queueCommit queues what follows the rows' statements. Only the statements after the marker hold the commit lock.

@@ -19,8 +19,9 @@ import (
 )
 
 // A group's requests are evaluated together, against the rows as they were before any of them. The server then executes
-// every one, so that its constraints and triggers see each. If a trigger or a cascade changes another row of the table,
-// or skips a row, that evaluation may be wrong, and each request runs again in a transaction of its own.
+// every one, so that its constraints see each. If a cascade changes another row of the table, or a built-in trigger
+// skips a row, that evaluation may be wrong, and each request runs again in a transaction of its own. Other triggers never
+// see a group: see user_code.go.
 
 // rowChange is the statement's input for an applied request. Its OmittedColumns are as buildUpdate takes them.
 type rowChange struct {
@@ -32,12 +33,20 @@ type rowChange struct {
 type triggerStatus struct {
 	// hasTriggers means that the table has a trigger of the user's, or a foreign key's action.
 	hasTriggers bool
+	// hasUserCode is the result of userCodeCondition.
+	hasUserCode bool
 	// tupleCount is the number of the table's rows that the session has changed since it last reported its statistics.
 	tupleCount int
 }
 
-var TriggerStatusQuery = `SELECT coalesce(bool_or(EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relid AND tgenabled IN ('O', 'A')
-    AND tgname !~ '^[!~]?tablesplit_' AND (NOT tgisinternal OR tgfoid::regproc::text ~ '^"RI_FKey_(cascade|set)'))), false),
+// These are conditions on pg_trigger.
+const (
+	isUserTrigger      = "tgenabled IN ('O', 'A') AND tgname !~ '^[!~]?tablesplit_'"
+	isForeignKeyAction = `tgfoid::regproc::text ~ '^"RI_FKey_(cascade|set)'`
+)
+
+var TriggerStatusQuery = `SELECT coalesce(bool_or(EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relid AND ` + isUserTrigger + `
+    AND (NOT tgisinternal OR ` + isForeignKeyAction + `))), false), ` + userCodeCondition + `,
   coalesce(sum(pg_stat_get_xact_tuples_inserted(relid) + pg_stat_get_xact_tuples_updated(relid)
     + pg_stat_get_xact_tuples_deleted(relid)), 0)::int8 FROM (` + catalog.TableRelations + `) relations`
 
@@ -49,7 +58,7 @@ var (
 
 func (g *writeGroup) queueTriggerStatus(batch *pgx.Batch, status *triggerStatus) {
 	batch.Queue(TriggerStatusQuery, g.Table.OID).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&status.hasTriggers, &status.tupleCount) })
+		QueryRow(func(row pgx.Row) error { return row.Scan(&status.hasTriggers, &status.hasUserCode, &status.tupleCount) })
 }
 
 // addChange appends the change of an applied request to the last segment, or to a new one if that has the key.

@@ -98,7 +98,8 @@ func keepIdentityValues(b *meta.Binding, write *change.Write, storedValue, value
 			continue
 		}
 		// A client of the first release sends NULL for an omitted column.
-		isOmitted := cells[index] == nil && write.Operation != change.OperationUpdate
+		isOmitted := cells[index] == nil && (write.Operation != change.OperationUpdate ||
+			slices.Contains(change.ExpandOmittedColumns(write.OmittedColumns, len(cells)), index))
 		if !isOmitted && !bytes.Equal(cells[index], storedCells[index]) {
 			return nil, newRejection(&schema.ColumnError{Column: b.ColumnNames[index],
 				Err: errors.New("a column that is GENERATED ALWAYS AS IDENTITY cannot change; omit it")})
