@@ -12,7 +12,8 @@ var (
 		current_user date extract format gen_random_uuid generate_series get_current_ts_config getdatabaseencoding in_range
 		length make_timestamptz money numeric overlaps phraseto_tsquery plainto_tsquery quote_literal quote_nullable
 		row_to_json session_user setseed statement_timestamp to_char to_date to_json to_jsonb to_number to_timestamp
-		to_tsquery to_tsvector ts_debug ts_headline ts_parse ts_token_type uuidv4 uuidv7 version websearch_to_tsquery`)
+		to_tsquery to_tsvector ts_debug ts_headline ts_parse ts_token_type uuidv4 uuidv7 version websearch_to_tsquery
+		inet_client_addr inet_client_port system_user textsend`)
 	portablePrefixes = strings.Fields(`array_ date_ enum_ json_ jsonb_ random time xml pg_sleep pg_typeof pg_column_size
 		pg_size_ pg_input_`)
 )
