@@ -46,3 +46,19 @@ func TestRowAPIContinuesAfterADroppedColumnButNotARenamedOne(t *testing.T) {
 	_, err := s.total.Write(s.ctx, s.newPut(4, columnValues{"note": "lost"}))
 	s.assertErrorContains(err, `the schema has column "note"`)
 }
+
+func TestRowAPIRefusesAValueForAColumnThatTookADroppedName(t *testing.T) {
+	s := newSplit(t, "parcels", "id", twoParcelsSetup)
+	s.assertOutcome(s.total, s.newPut(1, nil), change.OutcomeUpdated)
+	s.exec(s.source, "ALTER TABLE parcels DROP note; ALTER TABLE parcels RENAME unused TO note")
+	s.assertOutcome(s.total, s.newPut(1, columnValues{"note": "kept"}), change.OutcomeUpdated)
+	_, err := s.total.Write(s.ctx, s.newPut(1, columnValues{"unused": "lost"}))
+	s.assertErrorContains(err, `the table has no column "unused"`)
+}
+
+func TestRowAPIReadsATableThatWasRewrittenWithANewColumn(t *testing.T) {
+	s := newSplit(t, "parcels", "id", twoParcelsSetup).start()
+	s.exec(s.source, "ALTER TABLE parcels ADD token uuid DEFAULT gen_random_uuid()")
+	_, err := s.total.Read(s.ctx, &change.Read{Key: s.newDelete(1).Key, OwnerOnly: true})
+	requireNoError(t, err)
+}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 	"github.com/tablesplit/tablesplit/internal/split/recovery"
 )

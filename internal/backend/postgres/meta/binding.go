@@ -62,6 +62,8 @@ type Binding struct {
 	ScalarChecks []pgtable.ScalarCheck
 	// DroppedNames has the columns that the last migration has dropped.
 	DroppedNames []string
+	// MissingNames are those of DroppedNames that no migration has dropped. One may have been renamed to a dropped one's name.
+	MissingNames []string
 	// Tables has the bindings of all the group's tables, by table number. They share the slice.
 	Tables      []*Binding
 	TableNumber int
@@ -251,7 +253,10 @@ func (b *binder) loadBinding(ctx context.Context, connection *pgx.Conn) (*Bindin
 	latest := s.Options.Schema.GetLatest()
 	if b == s.RowBinder {
 		// The row API continues after another tool has dropped a column. The streams wait for `migrate`.
-		bound.DroppedNames = append(bound.DroppedNames, table.ListDroppedColumns(latest)...)
+		bound.MissingNames = slices.DeleteFunc(table.ListDroppedColumns(latest), func(name string) bool {
+			return slices.Contains(bound.DroppedNames, name)
+		})
+		bound.DroppedNames = append(bound.DroppedNames, bound.MissingNames...)
 	}
 	if bound.Mapping, err = pgtable.NewPartialMapping(table, latest, bound.DroppedNames); err != nil {
 		return nil, s.NewMismatchError(err)

@@ -252,8 +252,9 @@ func (r *RowService) readRow(
 	case record == nil:
 		return result, nil
 	case lastWrite.HasUnmappedValue:
-		return result, failure.NewRowUnavailable("the row has a value in one of the new columns %q, which a read has only after tablesplit migrate",
-			bound.ListUnmappedColumns())
+		if err := r.checkUnmappedValue(ctx, connection, bound); err != nil {
+			return result, err
+		}
 	}
 	_, _, result.Value, err = bound.NewCodec().AppendRecord(make([]byte, 0, len(record)), record)
 	result.AbsentColumns = bound.SelectDropped(read.ExpectedColumns)

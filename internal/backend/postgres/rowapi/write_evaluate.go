@@ -102,6 +102,9 @@ func (g *writeGroup) evaluateRow(request *request, epoch uint32) (change.Record,
 	if err != nil || !record.IsRow() {
 		return record, err
 	}
+	if err := checkMissingColumns(g.Binding, &request.Write, record.Value); err != nil {
+		return record, err
+	}
 	if record.Outcome == change.OutcomeUpdated {
 		if record.Value, err = keepIdentityValues(g.Binding, &request.Write, stored.Value, record.Value); err != nil {
 			return record, err

@@ -29,7 +29,7 @@ func (m *Mapping) BuildUnmappedValueCondition(row string) string {
 	return "(" + strings.Join(conditions, " OR ") + ")"
 }
 
-// ListDroppedColumns returns the value columns of target that t lacks. It returns none if t also has a column that
+// ListDroppedColumns returns the value columns of target, other than its dropped ones, that t lacks. It returns none if t also has a column that
 // target lacks, because one of them may have been renamed.
 func (t *Table) ListDroppedColumns(target *schema.Schema) (names []string) {
 	for _, column := range t.Columns {
@@ -38,7 +38,7 @@ func (t *Table) ListDroppedColumns(target *schema.Schema) (names []string) {
 		}
 	}
 	for index, column := range target.Columns() {
-		if !target.IsKeyColumn(index) && t.FindColumn(column.Name) == nil {
+		if !target.IsKeyColumn(index) && !target.IsDropped(index) && t.FindColumn(column.Name) == nil {
 			names = append(names, column.Name)
 		}
 	}
