@@ -16,7 +16,6 @@ const selectStatusDefault = "SELECT column_default FROM information_schema.colum
 
 // backUpDuringMigration restarts every node, and copies the controllers' disks, before a migration has run its SQL.
 func (d sqlDatabase) backUpDuringMigration() (restoreNodes func()) {
-	d.runCommands("start", "wait --until ready")
 	locker := must(pgx.Connect(d.Context(), d.url))
 	must(locker.Exec(d.Context(), "BEGIN; LOCK shipments IN ACCESS SHARE MODE"))
 	d.abandonCommand("migrate " + d.writeSQL("ALTER TABLE shipments ALTER status SET DEFAULT 'first'"))
@@ -34,6 +33,17 @@ func (s *session) waitForMigration() {
 
 func TestRestoredControllerDoesNotRunAnOldMigrationAgain(t *testing.T) {
 	s, source, _ := startSessionOnPostgreSQL(t)
+	s.runCommands("start", "wait --until ready")
+	s.assertOldMigrationIsNotRepeated(source)
+}
+
+func TestRestoredControllerDoesNotRunAnOldMigrationAgainBeforeTheStart(t *testing.T) {
+	s, source, _ := startSessionOnPostgreSQL(t)
+	s.assertOldMigrationIsNotRepeated(source)
+	s.runCommands("start", "wait --until ready", "abort")
+}
+
+func (s *session) assertOldMigrationIsNotRepeated(source sqlDatabase) {
 	restoreNodes := source.backUpDuringMigration()
 	s.waitUntil("the migration continues after the restart", func() bool {
 		value, _ := source.trySQL(selectStatusDefault)

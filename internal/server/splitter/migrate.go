@@ -34,6 +34,8 @@ type Migrator interface {
 	AlterCopies(ctx context.Context, next *schema.Schema, checkCurrent CheckFunc) error
 	// BuildIndexes runs the index statements of script, and gives the other tables what the source has besides columns.
 	BuildIndexes(ctx context.Context, script string, checkCurrent CheckFunc) error
+	// HasStatements reports whether AlterSource has a part of script to run, for which it installs the source's metadata.
+	HasStatements(script string) bool
 	// HasOutdatedShard reports whether a shard that is a write side has lost a migration, or has an outdated grant.
 	HasOutdatedShard(ctx context.Context) bool
 	// HasDueRequest reports whether a proxy has committed DDL for which no migration has begun.
@@ -211,8 +213,8 @@ func (s *Service) completeTables(ctx context.Context, operation *lifecycle.Opera
 	if err := s.checkNoLaterCommand(ctx, operation); err != nil {
 		return err
 	}
-	if s.getState().IsStarted {
-		// A script that changes no column restarts no stream, so the source would not learn its generation otherwise.
+	if s.getState().IsStarted || s.Hooks.Migrator.HasStatements(*operation.Script) {
+		// Only a restart of the streams would give the source the generation otherwise, and that needs a split and a changed column.
 		err := s.Topology.Total.Reset(ctx, &change.Reset{Action: change.ActionCancel, Generation: operation.Generation})
 		if err != nil && !failure.Is(err, failure.Superseded) {
 			return err

@@ -14,6 +14,9 @@ var (
 	triggerScript string
 	//go:embed row_triggers.sql
 	rowTriggerScript string
+	// RetirementScript is a step of `retire` in a shard.
+	//go:embed retire.sql
+	RetirementScript string
 	//go:embed rules.sql
 	ruleScript string
 	//go:embed reference.sql

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/capture"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/fence"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
@@ -54,6 +55,13 @@ func Retire(ctx context.Context, c *meta.Cluster) error {
 				batch.Queue(store.Expand("DROP PUBLICATION IF EXISTS " + capture.AllPublications))
 				// A late conversion to format 2 by the previous release may have reverted this step of the finish.
 				batch.Queue(store.Expand("UPDATE {meta}.store SET has_fence = false WHERE log >= 0"))
+				if store.Options.Log >= 0 {
+					script, err := store.ExpandScript(ctx, connection, fence.RetirementScript)
+					if err != nil {
+						return err
+					}
+					batch.Queue(script)
+				}
 				return connection.SendBatch(ctx, batch).Close()
 			})
 		})
