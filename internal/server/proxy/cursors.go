@@ -84,10 +84,11 @@ func (s *session) closeAllCursors(found *subject) error {
 	return s.sendUnit(found, destination{side: s.proxy.sourceSide})
 }
 
-// requireNewCursorName precedes a DECLARE, whose side may not be that of an open cursor with its name.
-func (s *session) requireNewCursorName(name string) error {
+// requireNewCursorName precedes a statement on target, whose server does not know the cursors of other databases.
+func (s *session) requireNewCursorName(plan *route.Plan, target *side) error {
+	name := plan.Name
 	declared := s.routing.transaction.cursors[name]
-	if declared == nil {
+	if !plan.Has(route.DeclaresCursor) || declared == nil || declared.database == target.database {
 		return nil
 	}
 	if isOpen, err := s.hasCursor(declared, name); !isOpen || err != nil {

@@ -100,9 +100,10 @@ func (s *session) recordPortal(found *subject, target *side) {
 	switch {
 	case len(found.portal) == 0:
 		part.hasUnnamedPortal = true
-	case !isControl(found.plan):
+	case found.plan.Kind != route.Tableless || !isControl(found.plan) || !s.hasSnapshotIsolation():
 		part.hasState = part.hasState || isBound
 	case isPending:
+		// The snapshot of a set_config precedes any wait for the total tables, so its part must not stay for long.
 		part.pendingControlCount++
 	case wasPending:
 		part.pendingControlCount--

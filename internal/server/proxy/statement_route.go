@@ -140,11 +140,6 @@ func (s *session) tryDivided(subject *subject) error {
 		}
 		return s.sendUnit(subject, destination{side: s.proxy.sourceSide})
 	}
-	if plan.Has(route.DeclaresCursor) {
-		if err := s.requireNewCursorName(plan.Name); err != nil {
-			return err
-		}
-	}
 	switch listed, err := s.findListedCursors(subject); {
 	case err != nil:
 		return err
@@ -166,6 +161,9 @@ func (s *session) tryDivided(subject *subject) error {
 	}
 	chosen, err := s.chooseDestination(subject)
 	if err != nil || chosen.side == nil {
+		return err
+	}
+	if err := s.requireNewCursorName(plan, chosen.side); err != nil {
 		return err
 	}
 	if err := s.requireUniqueValues(subject, chosen); err != nil {
