@@ -23,11 +23,11 @@ import (
 // pauseWrites. The shard's alteration ends the pause in its own transaction. That of a lost process expires.
 
 const (
-	pauseRenewalInterval, pauseLifetime = time.Second, 5 * time.Second
+	pauseRenewalInterval, pauseLifetime = time.Second, 10 * time.Second
 	// committedPauseLifetime lets a splitter take over the migration of a process that ends right after the commit.
 	committedPauseLifetime = 20 * time.Second
 	// catchUpTimeout precedes a pause. pausedCatchUpTimeout is for the rest of the lag, while the application waits.
-	catchUpTimeout, pausedCatchUpTimeout = 10 * time.Second, 2 * time.Second
+	catchUpTimeout, pausedCatchUpTimeout = 10 * time.Second, 5 * time.Second
 
 	// The update replaces the sessions' proofs, and fails the transactions whose snapshot lacks the pause.
 	insertPause = `BEGIN; SET LOCAL lock_timeout = '500ms'; SELECT {meta}.drain_writers(NULL);
