@@ -6,6 +6,7 @@
 - **Fix:** A migration records the table's properties before and after its SQL. It runs again if the whole difference is
   gone.
 - **Rejected:** Running it again after any change of the table, which would repeat an interrupted migration's `UPDATE`.
-- **Left:** A file that was reverted in part, or that changed only functions or partitions, is still skipped.
-- **Test:** `TestLastMigrationRunsAgainOnlyIfItWasReverted`.
+- **Later:** A file that was reverted in part is refused, and routines and partitions are among the properties. One that
+  changed only rows, indexes or unsplit tables is still skipped.
+- **Tests:** `TestLastMigrationRunsAgainOnlyIfItWasReverted`, `TestRepeatedMigrationIsNotSkippedAfterAReversal`.
 - **Cost:** A catalog query while the migration holds the table's lock.

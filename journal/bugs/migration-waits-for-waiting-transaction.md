@@ -13,9 +13,14 @@
 - **Test:** `go test ./test/proxy -run DifferentSides/migration`.
 - **Cost:** At most one read of `pg_locks` at a time per proxy and database, while such a wait lasts.
 
-## Not fixed
+## Through the source
 
 The same model then closed the cycle through the source. One transaction holds an advisory lock and reads across shards. A
-second has written on a shard and waits for that lock, and the migration waits for the second. The fix above misses it,
-because the first holds no shard, and it lasts until `wait_timeout`. The deadlock detector's graph would need an edge from
-each wait for a stream to the migration's backends. That is not built, and the case has no test.
+second has written on a shard and waits for that lock, and the migration waits for the second. The first holds no shard, so
+this lasted until `wait_timeout`.
+
+- **Fix:** Once a second, a session that holds any lock and waits for a stream adds itself to the deadlock detector's graph,
+  with an edge to each backend that blocks the migration. It also asks the source whether DDL on the group waits for it,
+  as does one that waits for a paused shard. In a cycle it gets `40P01`.
+- **Test:** the case on a session that a migration needs, in `TestDDLChangesEveryWriteSideOrNone`.
+- **Cost:** One read of `pg_locks` in each database, for each second of such a wait.

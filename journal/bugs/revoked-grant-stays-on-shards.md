@@ -7,7 +7,8 @@
   `migrate` or `start` revokes it.
 - **Rejected:** Revoking whatever the source lacks, which would take a backup role's grant from a shard.
 - **Review:** A model that reviewed the fix made the old source read-only, and the next migration took the application's
-  grants from the live shards. A write side now follows only a `REVOKE` in a migration's file.
+  grants from the live shards. A write side then followed only a `REVOKE` in a migration's file, until
+  [that proved to be a leak](direct-revoke-skips-shards.md).
 - **Left:** Grants on functions and sequences stay. One that was revoked before the upgrade stays until a
   [migration revokes it](repeated-revoke-skips-shards.md).
 - **Test:** `TestShardsLoseOnlyTheGrantsThatTheSourceHasRevoked`.
