@@ -38,6 +38,8 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 |---|---|
 | [row-storage.md](row-storage.md) | Row storage |
 | [evidence-of-lost-rows.md](evidence-of-lost-rows.md) | Merges without tombstones, the check of each rewrite, two failed attempts to find any loss, and saved rows |
+| [apply-steps.md](apply-steps.md) | Bounding a replay by its effect |
+| [checking-replicas-after-an-upgrade.md](checking-replicas-after-an-upgrade.md) | Finding the replicas that an earlier release has damaged |
 | [write-cost.md](write-cost.md) | The storage cost of a write |
 | [search-index.md](search-index.md) | The search index's layout |
 | [search-scaling.md](search-scaling.md) | Reading the index through a cache, and searching it at full size |
@@ -76,6 +78,10 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [proxy.md](proxy.md) | The proxy as a pooler |
 | [proxy-routing.md](proxy-routing.md) | The router, the side check, lookups and DDL (R25) |
 | [proxy-consistency.md](proxy-consistency.md) | Unique values, reference commits, `now()` and deadlocks across sides |
+| [proxy-commits.md](proxy-commits.md) | One path for every statement, and a commit that its servers confirm |
+| [proxy-session-state.md](proxy-session-state.md) | A session's state as the server reports it |
+| [ddl-by-effect.md](ddl-by-effect.md) | Recognizing DDL by its effect, and committing it on every side |
+| [table-code-proof.md](table-code-proof.md) | Proving that a trigger stays on its shard |
 | [proxy-speed.md](proxy-speed.md) | The proxy's roofline, wake-ups, cold backends and resets |
 | [query-planner.md](query-planner.md) | Proving that a statement needs one shard, and `queries` |
 | [where-time-goes-postgresql.md](where-time-goes-postgresql.md) | Where the time of a PostgreSQL split goes, and every target beside its figure |

@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
@@ -67,10 +69,23 @@ func (s *Service) runVerify(ctx context.Context, principal string, request admin
 
 // showsLostCopiedRows reports whether the split ran on a release that could lose a shard's rows, and every listed
 // difference is a row that a write side lacks. A rollback is then how the shards get those rows back.
+// A row that only the total table has may instead be a delete which that table has lost.
 func showsLostCopiedRows(state *controller.State, findings *verify.Findings) bool {
-	return state.MayLackCopiedRows && !slices.ContainsFunc(findings.Differences, func(difference verify.Difference) bool {
-		return !difference.IsRepaired && !difference.IsWriteSide && difference.Kind != verify.KindExtra
-	})
+	isInIndex := map[string]bool{}
+	var lastKey string
+	for _, difference := range findings.Differences {
+		if difference.IsRepaired || difference.IsWriteSide {
+			continue
+		} else if difference.Kind != verify.KindExtra {
+			return false
+		}
+		lastKey = string(difference.Key)
+		isInIndex[lastKey] = isInIndex[lastKey] || strings.HasPrefix(difference.Target, "search/")
+	}
+	if findings.DifferenceCount > int64(len(findings.Differences)) {
+		delete(isInIndex, lastKey) // The list may end among that key's differences.
+	}
+	return state.MayLackCopiedRows && !slices.Contains(slices.Collect(maps.Values(isInIndex)), false)
 }
 
 func (s *Service) summarizeReport(report verify.Report) admin.VerifySummary {
