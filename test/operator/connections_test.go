@@ -19,6 +19,7 @@ import (
 	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 )
 
 // openCluster attaches to the configuration at path, to start nodes with another binary or other settings.
@@ -117,7 +118,7 @@ func TestPausedGatewayDropsAbandonedWrites(t *testing.T) {
 
 func TestExcessClientsLeaveDescriptorsForStorageAndPeers(t *testing.T) {
 	s := startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: 2}})
-	s.run(0, "cluster version 4", "status")
+	s.run(0, fmt.Sprint("cluster version ", clusterversion.Newest), "status")
 	s.requireNoError(s.cluster.Stop(t.Context()))
 	limited := filepath.Join(t.TempDir(), "tablesplit")
 	s.requireNoError(os.WriteFile(limited, fmt.Appendf(nil, "#!/bin/sh\nulimit -n 1024\nexec %q \"$@\"\n", executable), 0o700))
