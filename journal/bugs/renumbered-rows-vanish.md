@@ -9,6 +9,9 @@ and the cutover succeeded. The log has "put 2" before "delete 2", and the reader
 | `replaced-primary-key-loses-renumbered-rows` | The key was dropped and added again, with the same text | `accepted_key` has each leaf's constraint OID. Another OID starts a repair, and the fence checks it after its drain | `TestRowsThatWereRenumberedWithoutThePrimaryKeyAreRepaired` |
 | `deferrable-partition-key-loses-rows` | Only a partition's key was deferrable | `check` and `start` refuse it, and a later one stops the stream. The refusal ends the script's set-up, which its docstring allows | `TestPartitionWithItsOwnDeferrableKeyIsRefused`, `...StopsTheStream` |
 
+A key that was added to `ONLY` the root holds in no partition, and is refused like a partition without one
+(`TestPrimaryKeyOfOnlyTheRootIsRefused`).
+
 **Options that I rejected.** The log cannot reveal a missing key: under `FULL` every column is flagged, and an insert and
 a delete of a duplicate look like those of a new row. A dependent view would make the server keep the key, but would break
 DDL that works today. The reader could reduce the changes of the one deferrable partition, but the shards' partitions take
@@ -18,4 +21,4 @@ the root's key, so the same statement would fail after the cutover.
 compares the OIDs, and a Relation message with another identity than the default costs one query.
 
 **Open.** A partition without any primary key, under a root without one, can hold duplicates that the sinks merge. Handoffs
-are refused meanwhile, and adding the key starts a repair.
+are refused meanwhile, and adding the key starts a repair (`TestKnownBugSinksMergeTheDuplicatesOfAPartitionWithoutAKey`).

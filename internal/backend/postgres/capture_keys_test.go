@@ -113,3 +113,28 @@ func TestScanFindsARowThatATriggerMovedToADeletedKey(t *testing.T) {
 		t.Fatalf("the scan found %d rows, expected 1", rowCount)
 	}
 }
+
+func TestPrimaryKeyOfOnlyTheRootIsRefused(t *testing.T) {
+	s := newSplit(t, "events", "id", `CREATE TABLE events (id int NOT NULL) PARTITION BY RANGE (id);
+		CREATE TABLE all_events PARTITION OF events DEFAULT; ALTER TABLE ONLY events ADD PRIMARY KEY (id)`)
+	if err := s.total.Prepare(s.ctx, nil); !strings.Contains(fmt.Sprint(err), "all_events lacks a primary key") {
+		t.Fatalf("Prepare returned error %v, expected it to name the partition", err)
+	}
+}
+
+func TestReferenceRowsThatWereRenumberedWithoutThePrimaryKeyAreRepaired(t *testing.T) {
+	s := newTicketSplit(t)
+	s.handOff(true)
+	s.exec(s.source, `ALTER TABLE venues DROP CONSTRAINT venues_pkey, REPLICA IDENTITY FULL; UPDATE venues SET id = id + 1;
+		ALTER TABLE venues ADD PRIMARY KEY (id)`)
+	s.waitForResult(s.shards[0], listVenues, "2a 3b")
+}
+
+// Only the handoffs are refused while a partition lacks its key. The stream should stop, or keep both rows.
+func TestKnownBugSinksMergeTheDuplicatesOfAPartitionWithoutAKey(t *testing.T) {
+	s := newSplit(t, "events", "account_id", `CREATE TABLE events (id int NOT NULL, account_id int NOT NULL) PARTITION BY LIST (account_id);
+		CREATE TABLE first_events PARTITION OF events (PRIMARY KEY (id)) FOR VALUES IN (1)`).start()
+	s.exec(s.source, "CREATE TABLE other_events PARTITION OF events DEFAULT; INSERT INTO events VALUES (1, 2), (1, 2)")
+	s.waitUntilCaughtUp()
+	s.waitForResult(s.shards[s.findShardOfAccount(2)], "SELECT count(*) FROM events", "1")
+}

@@ -2,8 +2,12 @@ package postgres_test
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/rowapi"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
@@ -99,4 +103,37 @@ func TestReplacementMayOmitAnIdentityColumn(t *testing.T) {
 	replacement.OmittedColumns = []int{1}
 	s.assertWriteCode(replacement, 0)
 	s.assertQuery(s.source, "SELECT parcels FROM parcels", "(1,1,new)")
+}
+
+func TestSerializableWriteThatWaitsForALockLeavesTheCommitLockFree(t *testing.T) {
+	s := newSplit(t, "parcels", "account_id", parcelsWithLogSetup+`ALTER TABLE parcels ALTER note SET DEFAULT record_call();
+		CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1); ALTER TABLE parcels ADD FOREIGN KEY (account_id) REFERENCES accounts`)
+	s.setDatabaseDefault("default_transaction_isolation = serializable")
+	s.assertWriteCode(s.newPut(1, firstAccount), 0)
+	holder := s.begin(s.source, "SELECT FROM accounts FOR UPDATE")
+	finished := make(chan error, 1)
+	go func() {
+		err := error(failure.New(failure.Unavailable, "the write was not sent"))
+		for failure.IsTransient(err) && s.ctx.Err() == nil {
+			_, err = s.total.Write(s.ctx, s.newPut(2, firstAccount))
+		}
+		finished <- err
+	}()
+	s.waitForResult(s.source, fmt.Sprintf(`WITH locks AS MATERIALIZED (SELECT * FROM pg_locks JOIN pg_stat_activity USING (pid)
+			WHERE datname = current_database())
+		SELECT count(*) > 0 FROM locks WHERE locktype = 'transactionid' AND NOT granted
+			AND NOT EXISTS (SELECT FROM locks WHERE locktype = 'advisory' AND objid = %d)`, meta.CommitLock), "true")
+	requireNoError(t, errors.Join(holder.Rollback(s.ctx), <-finished))
+}
+
+func TestTriggersOfPrepareAreNoUserCode(t *testing.T) {
+	s := newOrderSplit(t, `CREATE TABLE orders (id int PRIMARY KEY, account_id int NOT NULL);
+		CREATE TABLE items (id int PRIMARY KEY, order_id int NOT NULL REFERENCES orders ON DELETE CASCADE)`, "items:")
+	s.addShardKeys()
+	var hasTriggers, hasUserCode bool
+	query := strings.ReplaceAll(rowapi.TriggerStatusQuery, "$1", "'orders'::regclass")
+	requireNoError(t, s.source.QueryRow(s.ctx, query).Scan(&hasTriggers, &hasUserCode, nil))
+	if !hasTriggers || hasUserCode {
+		t.Fatalf("hasTriggers is %t and hasUserCode %t, expected true and false", hasTriggers, hasUserCode)
+	}
 }

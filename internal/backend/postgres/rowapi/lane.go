@@ -185,7 +185,8 @@ func (r *RowService) attemptCommit(ctx context.Context, group *writeGroup) error
 func (r *RowService) commitGroup(ctx context.Context, group *writeGroup) {
 	var err error
 	group.latencies = &r.latencies
-	for range conflictAttempts {
+	for attempt := range conflictAttempts {
+		group.isRepeated = attempt > 0
 		if err = r.attemptCommit(ctx, group); !mayPassOnRetry(err) {
 			break
 		}
@@ -219,7 +220,7 @@ func (r *RowService) commitGroup(ctx context.Context, group *writeGroup) {
 		err = failure.New(failure.Unavailable, "%v", err)
 	}
 	for _, request := range group.requests {
-		request.err = err
+		request.err, request.hasMetLock = err, request.hasMetLock || isLocked
 		request.needsWaiter = request.needsWaiter || isLocked && !group.waitsForRows && !group.isIsolated
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	_ "embed"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -54,11 +53,14 @@ type RowService struct {
 	// hasUserCode is what the last transaction has found. While it is set, single writes go to isolated.
 	hasUserCode atomic.Bool
 	isolated    *isolatedQueue
+	// batchWaiter has an element while a batch waits for a lock. The others wait for it, and leave their connections free.
+	batchWaiter chan struct{}
 }
 
 // NewRowService returns the row API of store. writes is nil in a combined copy, which only answers reads.
 func NewRowService(store *meta.Store, writes *fence.WriteFence) *RowService {
-	r := &RowService{Store: store, fence: writes, isolated: newIsolatedQueue(int(store.Pools.Application.Config().MaxConns))}
+	r := &RowService{Store: store, fence: writes, batchWaiter: make(chan struct{}, 1),
+		isolated: newIsolatedQueue(int(store.Pools.Application.Config().MaxConns))}
 	for index := range min(totalLaneCount, len(store.Shards)) {
 		r.lanes = append(r.lanes, &lane{store: store, service: r, index: index})
 	}
@@ -160,15 +162,32 @@ func (r *RowService) WriteBatch(ctx context.Context, batch *change.WriteBatch) e
 		}})
 	}
 	for start := time.Now(); ; {
-		r.commitGroup(ctx, group)
-		index := slices.IndexFunc(group.requests, func(request *request) bool { return request.err != nil })
-		if index < 0 {
-			return nil
+		err := r.commitBatch(ctx, group, false)
+		if errors.Is(err, errRowLocked) {
+			select {
+			case r.batchWaiter <- struct{}{}:
+				err = r.commitBatch(ctx, group, true)
+				<-r.batchWaiter
+			case <-time.After(errRowLocked.Timeout):
+			case <-ctx.Done():
+			}
 		}
-		if err := group.requests[index].err; !isHeld(err, start) || !wait.Sleep(ctx, holdRetryInterval) {
+		if !isHeld(err, start) || !wait.Sleep(ctx, holdRetryInterval) {
 			return err
 		}
 	}
+}
+
+// commitBatch returns the first error among the batch's requests.
+func (r *RowService) commitBatch(ctx context.Context, group *writeGroup, waitsForRows bool) error {
+	group.waitsForRows = waitsForRows
+	r.commitGroup(ctx, group)
+	for _, request := range group.requests {
+		if request.err != nil {
+			return request.err
+		}
+	}
+	return nil
 }
 
 // Read answers an application's read.

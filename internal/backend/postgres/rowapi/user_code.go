@@ -23,12 +23,13 @@ import (
 //   - No lock_timeout, which an exception handler would catch. cancelLongLockWaits ends a wait instead.
 
 // userCodeCondition is true if a write to the table with OID $1 can run the user's code, also in a table that the action
-// of a foreign key changes.
+// of a foreign key changes. The triggers of package prepare are known by their functions' names.
 var userCodeCondition = `(EXISTS (WITH RECURSIVE reached(relid) AS ((` + catalog.TableRelations + `)
       UNION SELECT next.relid FROM reached, LATERAL (
         SELECT tgconstrrelid FROM pg_trigger WHERE tgrelid = reached.relid AND ` + isForeignKeyAction + `
         UNION ALL SELECT inhrelid FROM pg_inherits WHERE inhparent = reached.relid) next(relid))
-    SELECT FROM reached JOIN pg_trigger ON tgrelid = relid WHERE ` + isUserTrigger + ` AND NOT tgisinternal AND tgfoid >= 16384)
+    SELECT FROM reached JOIN pg_trigger ON tgrelid = relid WHERE ` + isUserTrigger + ` AND NOT tgisinternal AND tgfoid >= 16384
+      AND (SELECT proname FROM pg_proc WHERE oid = tgfoid) !~ '^tablesplit_')
   OR EXISTS (SELECT FROM (SELECT tableoid, oid FROM pg_attrdef WHERE adrelid = $1
       UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE conrelid = $1 AND contype = 'c') expressions(catalog, id)
     JOIN pg_depend ON classid = catalog AND objid = id AND refclassid = 'pg_proc'::regclass JOIN pg_proc p ON p.oid = refobjid
@@ -44,8 +45,28 @@ func (g *writeGroup) needsEarlyLocks() bool {
 	return g.userSettings != nil && !g.userSettings.IsReadCommitted()
 }
 
+// holdsCommitLock reports whether the transaction takes the commit lock before its snapshot, after which any other marker
+// would be a serialization failure. That delays every writer, so one that expects to wait for a lock first tries without.
+func (g *writeGroup) holdsCommitLock() bool {
+	return g.needsEarlyLocks() && (g.isRepeated || !g.waitsForRows && !g.requests[0].hasMetLock)
+}
+
+// getLockTimeout returns how long a statement that writes the rows may wait for one lock.
+func (g *writeGroup) getLockTimeout() time.Duration {
+	switch {
+	case !g.isBatch && !g.isIsolated, g.holdsCommitLock():
+		return writeLockTimeout
+	case g.waitsForRows:
+		return errRowLocked.Timeout
+	case g.requests[0].hasMetLock:
+		return writeLockTimeout
+	default:
+		return rowLockTimeout
+	}
+}
+
 // queueBegin begins the transaction. With needsEarlyLocks, the session first takes its advisory locks, and the
-// transaction inherits them. They include the commit lock, because any other marker would be a serialization failure.
+// transaction inherits them.
 func (g *writeGroup) queueBegin(batch *pgx.Batch, shards []int) {
 	batch.Queue("BEGIN")
 	if !g.needsEarlyLocks() {
@@ -53,7 +74,9 @@ func (g *writeGroup) queueBegin(batch *pgx.Batch, shards []int) {
 	}
 	queueLocks := func(adapt func(string) string) {
 		g.queueWriterLocks(batch, shards, adapt)
-		batch.Queue(adapt("SELECT pg_advisory_xact_lock($1, $2)"), g.store.GetLockClass(), meta.CommitLock)
+		if g.holdsCommitLock() {
+			batch.Queue(adapt("SELECT pg_advisory_xact_lock($1, $2)"), g.store.GetLockClass(), meta.CommitLock)
+		}
 	}
 	queueLocks(func(statement string) string { return strings.ReplaceAll(statement, "_xact_lock", "_lock") })
 	batch.Queue("COMMIT")

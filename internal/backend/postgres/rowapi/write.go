@@ -29,6 +29,8 @@ type request struct {
 	recordNumber int
 	// needsWaiter means that the request's own statement met a lock, and so would delay any group that it joins.
 	needsWaiter bool
+	// hasMetLock means that an earlier attempt has ended with errRowLocked.
+	hasMetLock bool
 	// hasRunningBatch means that the request is a cancellation, and that a batch of its session is in a transaction.
 	hasRunningBatch bool
 	// insertRaceCount is the number of calls of hasLostInsertRace.
@@ -64,11 +66,13 @@ type writeGroup struct {
 	lockKey int32
 	// isBatch means that the requests share one request id, and are applied all or none.
 	isBatch bool
-	// waitsForRows means that the group waits for its rows before it takes lockKey. Otherwise a lane's group skips
+	// waitsForRows means that the group waits for its rows before it takes lockKey. Otherwise it skips
 	// locked rows.
 	waitsForRows bool
 	// isIsolated means that the group is one request, which runs beside others of its lane. See isolatedQueue.
 	isIsolated bool
+	// isRepeated means that the previous call of commit has failed with an error of mayPassOnRetry.
+	isRepeated bool
 	// expectsUserCode means that the transaction is begun for the user's code. userSettings is nil otherwise.
 	expectsUserCode bool
 	userSettings    *conn.UserSettings
@@ -153,12 +157,7 @@ func (g *writeGroup) applyChanges(ctx context.Context, connection *pgx.Conn, bat
 	var counts rowCounts
 	queue := func() error { return g.queueChanges(batch, &counts) }
 	send := func() error { return g.sendChanges(ctx, connection, batch, &counts) }
-	timeout := writeLockTimeout
-	if g.isBatch || g.isIsolated && g.waitsForRows {
-		timeout = errRowLocked.Timeout
-	} else if g.isIsolated {
-		timeout = rowLockTimeout
-	}
+	timeout := g.getLockTimeout()
 	if !g.triggers.hasUserCode {
 		if err := g.queueWithTimeout(batch, timeout, queue); err != nil {
 			return err
@@ -215,7 +214,11 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 	}
 	slices.SortFunc(keys, slices.Compare)
 	if g.waitsForRows {
-		err := g.queueWithTimeout(batch, rowLockTimeout, func() error { return g.QueueKeys(batch, g.LockRows, keys) })
+		timeout := rowLockTimeout
+		if g.isBatch || g.holdsCommitLock() {
+			timeout = g.getLockTimeout()
+		}
+		err := g.queueWithTimeout(batch, timeout, func() error { return g.QueueKeys(batch, g.LockRows, keys) })
 		if err != nil {
 			return err
 		}
@@ -230,11 +233,7 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 	}
 	// The drain locks keep an owned shard owned, and each later statement sees every change up to the handoff.
 	g.owners = meta.QueueOwnerRead(batch, g.ReadOwners, shards)
-	lockRows := g.LockFreeRows
-	if g.isBatch {
-		lockRows = g.LockRows
-	}
-	if g.values, err = g.QueueRowRead(batch, lockRows, keys); err != nil {
+	if g.values, err = g.QueueRowRead(batch, g.LockFreeRows, keys); err != nil {
 		return err
 	}
 	// That statement also misses a row that was deleted and inserted again after its snapshot. This one has a later

@@ -61,18 +61,32 @@ func (g *writeGroup) queueTriggerStatus(batch *pgx.Batch, status *triggerStatus)
 		QueryRow(func(row pgx.Row) error { return row.Scan(&status.hasTriggers, &status.hasUserCode, &status.tupleCount) })
 }
 
-// addChange appends the change of an applied request to the last segment, or to a new one if that has the key.
+// addChange appends the change of an applied request to the last segment, or to a new one if that has the key, or
+// if the order matters.
 func (g *writeGroup) addChange(request *request, record *change.Record, wasLive bool) {
 	next := rowChange{Row: record.ToRow(), wasLive: wasLive}
 	next.OmittedColumns = change.ExpandOmittedColumns(request.OmittedColumns, len(g.Schema.Columns()))
 	if request.Operation == change.OperationUpdate && g.triggers.hasTriggers {
 		next.OmittedColumns = slices.Concat(next.OmittedColumns, listUnassigned(g.Binding, schema.ListPatchedColumns(request.Value)))
 	}
-	if len(g.segments) == 0 || g.segmentKeys[string(next.Key)] {
+	if len(g.segments) == 0 || g.segmentKeys[string(next.Key)] || g.isBatch && g.mustFollowSegment(next) {
 		g.segments, g.segmentKeys = append(g.segments, nil), map[string]bool{}
 	}
 	last := &g.segments[len(g.segments)-1]
 	*last, g.segmentKeys[string(next.Key)] = append(*last, next), true
+}
+
+// mustFollowSegment reports whether a trigger or a sequence could show that next ran before a row of the last segment.
+// A segment has one statement for each kind of change, and the user's planner settings may reorder the rows of an update.
+func (g *writeGroup) mustFollowSegment(next rowChange) bool {
+	segment := g.segments[len(g.segments)-1]
+	previous := segment[len(segment)-1]
+	if next.wasLive == previous.wasLive && slices.Equal(next.OmittedColumns, previous.OmittedColumns) {
+		return g.triggers.hasUserCode && next.wasLive
+	}
+	return g.triggers.hasUserCode || slices.ContainsFunc(next.OmittedColumns, func(index int) bool {
+		return index < len(g.ColumnNames) && g.GetColumn(index).Sequence != ""
+	})
 }
 
 // rowCounts compares what a group's statements were given with what they changed.

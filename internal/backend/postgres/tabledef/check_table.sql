@@ -1,7 +1,7 @@
 -- Follows pgtable.BuildUsedTypes, and selects the Problems of the user's table, whose OID is $1. $2 is the shard key,
 -- and $3 and $4 are the table's PrimaryKey and HasLeafKeys. $5 is TableCheck.Role.
 SELECT true, format('table %s %s', c.oid::regclass, text), fix
-FROM pg_class c JOIN pg_roles splitter ON rolname = coalesce(nullif($5::text, '')::name, current_user), LATERAL (VALUES
+FROM pg_class c JOIN pg_catalog.pg_roles splitter ON rolname = coalesce(nullif($5::text, '')::name, current_user), LATERAL (VALUES
   (relkind NOT IN ('r', 'p'), 'is neither a plain nor a partitioned table', 'split a table whose rows are stored in this database'),
   (c.oid = $1 AND relispartition, 'is a partition', format('split table %s', pg_partition_root(c.oid))),
   (relkind = 'r' AND NOT relispartition AND EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent)),
@@ -33,8 +33,10 @@ GROUP BY column_name
 
 UNION ALL SELECT true, format('partition %s lacks a primary key among the columns %s', c.oid::regclass, $3::text[]),
   'give it the primary key of the other partitions'
-FROM pg_class c WHERE c.oid = ANY(ARRAY(SELECT relid FROM {partition_tree})) AND relkind = 'r' AND $4
-  AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p' AND NOT condeferrable
+FROM pg_class c WHERE c.oid = ANY(ARRAY(SELECT relid FROM {partition_tree})) AND relkind = 'r'
+  -- A key that was added to ONLY the root holds in no partition.
+  AND ($4 OR c.oid <> $1 AND cardinality($3) > 0)
+  AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p' AND NOT (condeferrable AND $4)
     AND conkey <@ ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attname::text = ANY($3)))
 
 UNION ALL SELECT true, format('partition %s has a deferrable primary key, and that of its table is not', leaf.indrelid::regclass),
