@@ -36,7 +36,7 @@ func TestDDLChangesEveryWriteSideOrNone(t *testing.T) {
 	t.Parallel()
 	c := createFreightServers(t)
 	c.runOnServers("CREATE ROLE reader; GRANT reader TO application; CREATE ROLE team; CREATE ROLE member; GRANT team TO member")
-	runSQL(t, c.source.GetURL("postgres"), "CREATE ROLE only_on_source; GRANT team TO application WITH ADMIN OPTION")
+	runSQL(t, c.source.GetURL("postgres"), "CREATE ROLE only_on_source ROLE application; GRANT team TO application WITH ADMIN OPTION")
 	runSQL(t, c.sourceURL, freightSchema+";"+ddlSchema)
 	c.startNodes(false, append(strings.Fields("--colocate labels --colocate scans"), freightGroupFlags...)...)
 	c.runCommand("prepare")
@@ -71,6 +71,10 @@ func TestDDLChangesEveryWriteSideOrNone(t *testing.T) {
 			"ALTER TABLE carriers ADD shipment_id int8 REFERENCES shipments",
 			"DO $$ BEGIN ALTER TABLE labels RENAME code TO name; COMMIT; END $$",
 			"DO $$ BEGIN EXECUTE 'ALTER TABLE lab' || 'els RENAME code TO name'; END $$",
+			`CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN RETURN NEW; END';
+				GRANT CREATE ON SCHEMA public TO only_on_source; ALTER FUNCTION keep OWNER TO only_on_source;
+				CREATE TRIGGER keep BEFORE UPDATE ON labels FOR EACH ROW EXECUTE FUNCTION keep()`,
+			"DECLARE open CURSOR FOR SELECT id FROM shipments WHERE account_id = {a}; ALTER TABLE labels ADD other text",
 			"BEGIN; ALTER TABLE labels ADD other text; PREPARE TRANSACTION 'ddl'",
 		} {
 			client.run(refused + " => TS005")
@@ -116,6 +120,18 @@ func TestDDLChangesEveryWriteSideOrNone(t *testing.T) {
 		client.run("COMMIT => COMMIT")
 		other.requireResult(duplicate, "23505")
 	})
+	runCase("a pause that nothing needs ends before its transaction", func(client, other sqlClient) {
+		const write = "UPDATE accounts SET balance = 1 WHERE id = {a} => UPDATE 1"
+		client.run("BEGIN", "CREATE INDEX ON labels (code)")
+		other.run(write)
+		client.run("ROLLBACK", "BEGIN", "SAVEPOINT attempt", "ALTER TABLE labels ADD CHECK (code <> '')", "ROLLBACK TO attempt")
+		other.run(write)
+		client.run("ROLLBACK", "DO $$ BEGIN CREATE TEMP TABLE totals ON COMMIT DROP AS SELECT count(*) FROM shipments; END $$")
+	})
+	runCase("a new foreign key finds the reference row of its own transaction", func(client, _ sqlClient) {
+		client.run("BEGIN", "INSERT INTO carriers VALUES (9, 0)", "ALTER TABLE labels ADD carrier_id int8 DEFAULT 9 REFERENCES carriers",
+			"COMMIT => COMMIT", "UPDATE labels SET carrier_id = 8 WHERE account_id = {a} => 23503")
+	})
 	runCase("DDL that cannot see every write is refused", func(client, other sqlClient) {
 		c.runCommand("pause", "total")
 		other.run("UPDATE shipments SET weight = 99 WHERE id = {a}")
@@ -130,9 +146,22 @@ func TestDDLChangesEveryWriteSideOrNone(t *testing.T) {
 		reader.run("COMMIT")
 		client.requireResult(result, "ALTER TABLE")
 	})
+	runCase("a transaction that waits for the total table does not fail the DDL that has locked it", func(client, other sqlClient) {
+		// The reader delays ALTER TABLE, and the stream queues behind that.
+		reader, source := c.connectClient(client, c.sourceURL), c.connectClient(client, c.source.GetURL("source"))
+		reader.run("BEGIN", "LOCK accounts IN ACCESS SHARE MODE")
+		altered := client.runInBackground("ALTER TABLE accounts ADD region int", false)
+		source.waitUntil("SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND mode = 'AccessExclusiveLock')")
+		other.run("UPDATE accounts SET balance = 3 WHERE id = {b}", "BEGIN", "UPDATE accounts SET balance = 3 WHERE id = {a}")
+		lookup := other.start("SELECT id FROM shipments WHERE id = -5")
+		reader.run("COMMIT")
+		other.requireResult(lookup, "SELECT 0")
+		other.run("COMMIT")
+		client.requireResult(altered, "")
+	})
 	runCase("a session that a migration needs does not wait for it", func(client, other sqlClient) {
 		other.run("BEGIN", "SELECT pg_advisory_xact_lock(7)")
-		client.run("BEGIN", "ALTER TABLE shipments ALTER weight SET DEFAULT 1")
+		client.run("BEGIN", "ALTER TABLE shipments ADD CHECK (weight < 1000)")
 		locked := client.start("SELECT pg_advisory_xact_lock(7), 1")
 		other.run("UPDATE shipments SET weight = 1 WHERE account_id = {b} => 40P01", "ROLLBACK")
 		client.requireResult(locked, " 1")
@@ -185,6 +214,12 @@ func TestDDLChangesEveryWriteSideOrNone(t *testing.T) {
 		}
 		c.connectClient(client, c.shards.GetURL("shards_1")).waitUntil("SELECT count(*) = 2 FROM pg_attribute WHERE attname = 'orphan'")
 		source.waitUntil("SELECT NOT EXISTS (TABLE " + requests + ")")
+		c.waitForProxies()
+	})
+	// Expected to fail: see journal/ddl-by-effect.md. The case passes while the rename cannot be rolled back.
+	runCase("known bug: a block commits by itself what migrate refuses", func(client, other sqlClient) {
+		client.run("DO $$ BEGIN EXECUTE 'ALTER TABLE lab' || 'els RENAME code TO name'; COMMIT; END $$ => 08007")
+		other.run("SELECT count(*) FROM pg_attribute WHERE attrelid = 'labels'::regclass AND attname = 'name' => 1")
 	})
 }
 

@@ -137,7 +137,8 @@ func (c *Cluster) CheckReady(ctx context.Context) error { return setup.CheckRead
 
 // NewMigrator returns the Migrator of c.
 func (c *Cluster) NewMigrator() migrate.Migrator {
-	return migrate.NewMigrator(&c.base, func(ctx context.Context) ([]string, error) { return c.AwaitTotal(ctx, nil) })
+	return migrate.NewMigrator(&c.base, func(ctx context.Context) ([]string, error) { return c.AwaitTotal(ctx, nil) },
+		func(ctx context.Context) error { return c.AwaitReferences(ctx, nil, nil) })
 }
 
 // Retire drops the slots and publications of a finished split. No node may be running.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
@@ -57,4 +59,27 @@ func TestMigrationThatDependsOnRowsSeesEveryWrite(t *testing.T) {
 		return err
 	}))
 	s.exec(s.shards[0], buildRowUpdate(key, "beside a new column"))
+}
+
+// Expected to fail: see journal/bugs/copy-reader-in-migrate-stops-all-streams.md. The test passes while a new column keeps
+// the writes of one shard from the total table until another shard has it, and so for as long as a late reader lasts.
+func TestKnownBugReaderThatBeginsDuringAMigrationStopsTheStreams(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup)
+	s.handOff(true)
+	var migration schema.Migration
+	requireNoError(t, s.runStep(func() (err error) {
+		migration, err = cluster.NewMigrator().AlterSource(s.ctx, s.schema.GetLatest(), "ALTER TABLE shipments ADD priority int", acceptStep)
+		return err
+	}))
+	next, err := s.schema.GetLatest().ApplyMigration(migration)
+	requireNoError(t, err)
+	report := s.begin(s.shards[1], "SELECT count(*) FROM shipments")
+	s.exec(s.shards[0], buildRowUpdate(findShardKey(0, 1), "delayed"))
+	ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
+	defer cancel()
+	if cluster.NewMigrator().AlterCopies(ctx, next, acceptStep) == nil {
+		t.Fatal("the migration has passed the reader: make this a regular test, and remove the known issue")
+	}
+	s.assertQuery(s.source, "SELECT count(*) FROM shipments WHERE note = 'delayed'", "0")
+	requireNoError(t, report.Commit(s.ctx))
 }

@@ -210,9 +210,8 @@ func (s *session) reportError(server *serverConnection, refusal error, frame pgw
 	s.routing.attempt.state = attemptPassed
 	s.routing.filter.recordError()
 	if transaction := &s.routing.transaction; server.part.transactionID == transaction.id {
-		if transaction.isFailed = true; transaction.migration != nil && len(transaction.savepoints) == 0 {
-			transaction.migration.ResumeWrites() // The server has released the transaction's locks too.
-		}
+		transaction.isFailed = true
+		transaction.migration.followRollback(len(transaction.savepoints) == 0)
 	}
 	// The check of a foreign key, whose parent is in the other shard, precedes the fence's trigger.
 	const foreignKeyViolation, shardKeyChange = "23503", "TS003"

@@ -93,6 +93,7 @@ func (s *session) recordControl(entry logEntry) {
 		if !s.hasSnapshotIsolation() && !transaction.hasLostLog {
 			transaction.unbindAt(entry.plan.Name)
 		}
+		transaction.migration.followRollback(transaction.bound != s.proxy.sourceSide)
 		// The locks of the side checks may be gone.
 		for _, server := range append([]*serverConnection{s.server}, s.routing.parked...) {
 			server.part.checked = nil

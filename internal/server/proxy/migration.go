@@ -3,7 +3,6 @@ package proxy
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
@@ -48,6 +47,18 @@ func (m *clientMigration) close() {
 	}
 }
 
+// followRollback follows an error or a ROLLBACK TO, at which the server releases locks. m may be nil.
+func (m *clientMigration) followRollback(isComplete bool) {
+	switch {
+	case m == nil:
+	case isComplete:
+		m.ResumeWrites()
+		m.hasChangedGroup = false
+	default:
+		m.ForgetCheck()
+	}
+}
+
 var (
 	errConcurrentUniqueIndex = &route.Refusal{
 		Reason: "the proxy cannot tell whether a unique index that is built concurrently can hold across shards",
@@ -63,81 +74,10 @@ var (
 	}
 )
 
-// mayChangeCatalog is true for a statement that can run DDL on the source. A write of a co-located table is left out,
-// because a shard would run the DDL of its triggers on its own tables.
-func (s *session) mayChangeCatalog(found *subject) bool {
-	if kind := found.plan.Kind; found.text == nil || kind != route.Source && kind != route.CrossShardRead && kind != route.Execute {
-		return kind == route.GroupDDL || found.plan == opaquePlan
-	}
-	command, _ := getCommand(found.text)
-	return command == "do" || s.getEffects(found.text, nil).Flags&(sqltext.MayRunDDL|sqltext.RunsDynamicCode) != 0
-}
-
-// needsCatalogCheck reports whether a Query must not be answered before the proxy has read its effect.
-func (s *session) needsCatalogCheck(found *subject) bool {
-	return !found.plan.Has(route.HasSeveralCommands) && (s.isGroupDDL(found) || !s.routing.transaction.isExplicit && s.mayChangeCatalog(found))
-}
-
-// getCommand returns a text's first word, and the kind of object that CREATE, ALTER or DROP would name.
-func getCommand(text *sqltext.Statement) (command, objectKind string) {
-	if text == nil || len(text.Names) == 0 {
-		return "", ""
-	}
-	for _, name := range text.Names[1:] {
-		if !slices.Contains([]string{"or", "replace", "unique", "constraint"}, name) {
-			return text.Names[0], name
-		}
-	}
-	return text.Names[0], ""
-}
-
-func hasAnyName(text *sqltext.Statement, names ...string) bool {
-	return slices.ContainsFunc(text.Names, func(name string) bool { return slices.Contains(names, name) })
-}
-
-// isGroupDDL adds the blocks whose dynamic SQL may get a table's name from a string.
-func (s *session) isGroupDDL(found *subject) bool {
-	if command, _ := getCommand(found.text); command != "do" || found.plan.Kind == route.GroupDDL {
-		return found.plan.Kind == route.GroupDDL
-	}
-	if found.plan.Kind == route.Refused || !hasAnyName(found.text, "execute") || !hasAnyName(found.text, "alter", "create", "drop") {
-		return false
-	}
-	for name := range s.proxy.options.Group.ShardKeys {
-		if strings.Contains(found.text.Text, "'"+name+"'") {
-			return true
-		}
-	}
-	return false
-}
-
-// predictLock reports whether DDL on the group locks a table against writes, and whether its transaction may depend on
-// the rows. isLast means that no statement follows in the transaction.
-func predictLock(text *sqltext.Statement, isLast bool) (locksTable, mayNeedRows bool) {
-	command, objectKind := getCommand(text)
-	if command == "do" {
-		return true, true
-	}
-	isTableObject := slices.Contains([]string{"table", "index", "trigger", "policy", "rule", "domain"}, objectKind)
-	if !isTableObject || !slices.Contains([]string{"create", "alter", "drop"}, command) || hasAnyName(text, "concurrently") {
-		return false, false
-	}
-	if hasAnyName(text, "validate") && !hasAnyName(text, "add") {
-		return false, false
-	}
-	mayNeedRows = !isLast || hasAnyName(text, "check", "unique", "null", "references", "exclude", "primary", "type", "enforced")
-	return mayNeedRows || command != "create" || objectKind != "index", mayNeedRows
-}
-
 // tryMigration precedes the routing of a statement while there is a split. It sends DDL on the group, and the reads that
 // follow it in its transaction.
 func (s *session) tryMigration(found *subject) (isSent bool, err error) {
 	transaction := &s.routing.transaction
-	if m := transaction.migration; m != nil && m.hasChangedGroup && transaction.bound != s.proxy.sourceSide {
-		// A ROLLBACK TO has undone the changes.
-		m.ResumeWrites()
-		m.hasChangedGroup = false
-	}
 	if found.side != nil {
 		return false, nil
 	}
@@ -219,7 +159,7 @@ func (s *session) runDDL(found *subject) error {
 		return route.ErrTwoSides
 	case hasAnyName(found.text, "concurrently") && hasAnyName(found.text, "unique") && s.routing.ownership.IsDivided:
 		return errConcurrentUniqueIndex
-	case command == "do" && hasAnyName(found.text, "commit") && !transaction.isExplicit:
+	case command == "do" && commitPattern.MatchString(found.text.Text) && !transaction.isExplicit:
 		return errCommitInBlock
 	}
 	if err := s.beginMigration(found); err != nil {
@@ -248,6 +188,7 @@ func (s *session) runDDL(found *subject) error {
 	if err := s.awaitReplies(); err != nil || transaction.isFailed {
 		return err
 	}
+	defer m.RelaxPause()
 	effect, err := s.readEffect()
 	if err != nil || !effect.ChangesTables && !effect.ChangesObjects {
 		return err
@@ -258,7 +199,10 @@ func (s *session) runDDL(found *subject) error {
 // prepareWriteSides does on the write sides what a statement's table lock does on one server.
 func (s *session) prepareWriteSides(found *subject) error {
 	transaction := &s.routing.transaction
-	locksTable, mayNeedRows := predictLock(found.text, !transaction.isExplicit && found.unit.needsSync)
+	// A block's own statements may read the rows.
+	command, _ := getCommand(found.text)
+	isLast := !transaction.isExplicit && found.unit.needsSync && command != "do"
+	locksTable, mayConstrain := predictLock(found.text, isLast)
 	if !locksTable {
 		return nil
 	}
@@ -276,11 +220,14 @@ func (s *session) prepareWriteSides(found *subject) error {
 		}
 	}
 	err := s.runInterruptibly(func(ctx context.Context) error {
-		if err := m.PrepareTableLock(ctx, s.proxy.options.Migrator.AwaitNoCommand); err != nil || !mayNeedRows {
+		if err := m.PrepareTableLock(ctx, s.proxy.options.Migrator.AwaitNoCommand); err != nil || isLast && !mayConstrain {
 			return err
 		}
 		return m.PauseBeforeLock(ctx, ownProcessID)
 	})
+	if !mayConstrain {
+		m.RelaxPause()
+	}
 	return s.convertMigrationError(err)
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -28,8 +29,10 @@ type ClientTransaction struct {
 	beforeErr error
 	pause     *writePause
 	// pauseErr is the result of a PauseWrites that has failed.
-	pauseErr       error
-	isLockPrepared bool
+	pauseErr  error
+	hasPaused bool
+	// lockPreparationTime is the end of PrepareTableLock, or zero.
+	lockPreparationTime time.Time
 
 	// These fields are the results of the last Check.
 	writeSides    []writeSide
@@ -113,7 +116,7 @@ func compareDigests(before, after *definition) (effect Effect, err error) {
 // PrepareTableLock precedes a statement that locks a table. The streams then wait for the transaction and its migration,
 // so it first waits for whatever those would: another command, and the long transactions on the write sides.
 func (t *ClientTransaction) PrepareTableLock(ctx context.Context, awaitNoCommand func(context.Context) error) error {
-	if t.isLockPrepared {
+	if !t.lockPreparationTime.IsZero() {
 		return nil
 	}
 	if err := awaitNoCommand(ctx); err != nil {
@@ -130,15 +133,17 @@ func (t *ClientTransaction) PrepareTableLock(ctx context.Context, awaitNoCommand
 	if t.writeSides, err = t.listWriteSides(ctx); err == nil {
 		err = requireNoLockHolder(ctx, listStores(t.writeSides), conn.LockRetryTimeout)
 	}
-	t.isLockPrepared = err == nil
+	if err == nil {
+		t.lockPreparationTime = time.Now()
+	}
 	return err
 }
 
 // PauseBeforeLock follows PrepareTableLock if the transaction may come to depend on the rows. ownProcessID is its backend
 // on the source, or 0. Without a pause the transaction continues, and fails only if it does.
 func (t *ClientTransaction) PauseBeforeLock(ctx context.Context, ownProcessID uint32) error {
-	if t.pause != nil || t.pauseErr != nil || len(t.writeSides) == 0 {
-		return nil
+	if t.pause = t.pause.retain(); t.pause != nil || t.pauseErr != nil || len(t.writeSides) == 0 || t.hasPaused {
+		return nil // After a pause has ended, the transaction's locks may stop the streams.
 	}
 	// The application must not stay paused while the statement waits for a report on the total table.
 	holders, err := waitForOtherLockHolders(ctx, []*meta.Store{t.cluster.Total}, catchUpTimeout, ownProcessID)
@@ -158,7 +163,7 @@ func (t *ClientTransaction) PauseWrites(ctx context.Context) error {
 }
 
 func (t *ClientTransaction) pauseAfterCatchUp(ctx context.Context, timeout time.Duration) error {
-	if t.pause != nil || t.pauseErr != nil {
+	if t.pause = t.pause.retain(); t.pause != nil || t.pauseErr != nil {
 		return t.pauseErr
 	}
 	sides, err := t.listWriteSides(ctx)
@@ -167,6 +172,7 @@ func (t *ClientTransaction) pauseAfterCatchUp(ctx context.Context, timeout time.
 	}
 	if err = t.catchUpTotal(ctx, timeout); err == nil {
 		t.pause, err = t.pauseWrites(ctx, listStores(sides))
+		t.hasPaused = t.hasPaused || err == nil
 	}
 	if errors.Is(err, ErrStaleRows) {
 		t.pauseErr = err
@@ -177,7 +183,21 @@ func (t *ClientTransaction) pauseAfterCatchUp(ctx context.Context, timeout time.
 // ResumeWrites follows a rollback of all the transaction's changes.
 func (t *ClientTransaction) ResumeWrites() {
 	go t.pause.release()
-	t.pause, t.pauseErr = nil, nil
+	t.pause, t.pauseErr, t.hasPaused = nil, nil, false
+}
+
+// ForgetCheck follows the rollback of a savepoint, which may have had the changes that needed the pause.
+func (t *ClientTransaction) ForgetCheck() {
+	t.plan = changePlan{}
+	t.RelaxPause()
+}
+
+// RelaxPause lets the pause end soon, unless the last Check has shown a need for it. It covers every table and the reads,
+// so it must not last as long as an index build or an idle client.
+func (t *ClientTransaction) RelaxPause() {
+	if !t.plan.needsPause {
+		t.pause.relax()
+	}
 }
 
 // Check returns Refused if the other tables cannot follow the transaction. connection is the client's own, in a
@@ -186,6 +206,7 @@ func (t *ClientTransaction) Check(ctx context.Context, connection *pgx.Conn, eff
 	if t.writeSides, err = t.listWriteSides(ctx); err != nil {
 		return err
 	}
+	t.pause = t.pause.retain()
 	// A canceled query would close the connection.
 	ctx = context.WithoutCancel(ctx)
 	a := &alteration{
@@ -251,8 +272,13 @@ func (t *ClientTransaction) checkFollowers(ctx context.Context) error {
 	if err == nil {
 		err = checkViews(t.plan, viewColumns)
 	}
+	awaited := t.listAwaitedStores(t.plan, t.writeSides)
+	if time.Since(t.lockPreparationTime) < conn.LockRetryTimeout {
+		// A younger transaction may be waiting for a stream that this one's lock holds. The migration ends that wait.
+		awaited = slices.DeleteFunc(awaited, func(store *meta.Store) bool { return slices.Contains(listStores(t.writeSides), store) })
+	}
 	if err == nil {
-		err = requireNoLockHolder(ctx, t.listAwaitedStores(t.plan, t.writeSides), longTransactionAge)
+		err = requireNoLockHolder(ctx, awaited, longTransactionAge)
 	}
 	if err != nil {
 		return err
@@ -286,8 +312,8 @@ func (t *ClientTransaction) AwaitWriteSides(ctx context.Context, migrate func(co
 			t.mayHaveCommitted = false
 			return migrationErr
 		}
-		if t.pause != nil && failure.Is(migrationErr, failure.Halted) {
-			t.pause.stopRenewal() // The application must not wait for the operator.
+		if t.pause != nil {
+			t.pause.stopRenewal() // The application must not wait for the operator, or for a node that is down.
 		}
 		if !backoff.Sleep(ctx) {
 			return fmt.Errorf("the wait has ended after this error: %w", migrationErr)

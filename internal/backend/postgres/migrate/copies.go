@@ -190,6 +190,12 @@ func (m Migrator) readMissingValues(ctx context.Context, next *schema.Schema) (v
 
 // synchronizeCopies includes the write sides, unlike a repeated start. A table that is still loading follows by itself.
 func (m Migrator) synchronizeCopies(ctx context.Context) error {
+	if m.cluster.Total != nil {
+		// A new foreign key may need the reference rows of its own migration. Its validation reports any that is missing.
+		waitContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
+		_ = m.awaitReferences(waitContext)
+		cancel()
+	}
 	var hasFailedWriteSide atomic.Bool
 	err := meta.ForEachStore(m.listFollowers(), func(_ int, store *meta.Store) (err error) {
 		var isLoaded, isSink bool

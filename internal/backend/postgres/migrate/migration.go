@@ -29,15 +29,17 @@ type checkFunc = func(context.Context) error
 // catalog, as they did when they were created, so they get the same value for now() and need not have its schema's
 // name.
 type Migrator struct {
-	cluster     *meta.Cluster
-	awaitTotal  AwaitTotalFunc
-	definitions *definitionCache
-	grants      *grantWatch
+	cluster    *meta.Cluster
+	awaitTotal AwaitTotalFunc
+	// awaitReferences returns once the write sides have every commit of the reference tables.
+	awaitReferences func(context.Context) error
+	definitions     *definitionCache
+	grants          *grantWatch
 }
 
 // NewMigrator returns the Migrator of c.
-func NewMigrator(c *meta.Cluster, awaitTotal AwaitTotalFunc) Migrator {
-	return Migrator{c, awaitTotal, &definitionCache{}, &grantWatch{}}
+func NewMigrator(c *meta.Cluster, awaitTotal AwaitTotalFunc, awaitReferences func(context.Context) error) Migrator {
+	return Migrator{c, awaitTotal, awaitReferences, &definitionCache{}, &grantWatch{}}
 }
 
 // listFollowers returns the tables that follow the source's definition.

@@ -73,7 +73,7 @@ SELECT (SELECT jsonb_object_agg(link, relnamespace || ' ' || relname) FROM {meta
         FROM pg_constraint WHERE conrelid = relation AND contype IN ('c', 'f', 'x') AND conparentid = 0 AND coninhcount = 0
       UNION ALL SELECT 'NOT NULL ' || attnum, CASE WHEN atthasdef THEN attnum END FROM pg_attribute
         WHERE attrelid = relation AND attnum > 0 AND attnotnull
-      UNION ALL SELECT pg_get_indexdef(indexrelid), NULL FROM pg_index JOIN pg_class ON oid = indexrelid
+      UNION ALL SELECT substring(pg_get_indexdef(indexrelid) FROM ' USING .*$'), NULL FROM pg_index JOIN pg_class ON oid = indexrelid
         WHERE indrelid = relation AND indisunique AND NOT relispartition) rule
     UNION ALL SELECT '', concat(contypid, ' ', replace(pg_get_constraintdef(oid), ' NOT VALID', '')), NULL
       FROM pg_constraint WHERE contypid IN (SELECT type FROM used)

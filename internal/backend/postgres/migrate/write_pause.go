@@ -26,6 +26,8 @@ const (
 	pauseRenewalInterval, pauseLifetime = time.Second, 10 * time.Second
 	// committedPauseLifetime lets a splitter take over the migration of a process that ends right after the commit.
 	committedPauseLifetime = 20 * time.Second
+	// unneededPauseTimeout is for one statement of a client, or for the time between two.
+	unneededPauseTimeout = 3 * time.Second
 	// catchUpTimeout precedes a pause. pausedCatchUpTimeout is for the rest of the lag, while the application waits.
 	catchUpTimeout, pausedCatchUpTimeout = 10 * time.Second, 5 * time.Second
 
@@ -52,6 +54,24 @@ type writePause struct {
 	id          string
 	stores      []*meta.Store
 	stopRenewal context.CancelFunc
+	// idleTimer releases a pause that nothing is known to need. It is nil otherwise.
+	idleTimer *time.Timer
+}
+
+// relax makes the pause, which may be nil, end after unneededPauseTimeout unless retain precedes that.
+func (p *writePause) relax() {
+	if p != nil && p.idleTimer == nil {
+		p.idleTimer = time.AfterFunc(unneededPauseTimeout, p.release)
+	}
+}
+
+// retain reverses relax. It returns nil if the pause has ended, and otherwise p.
+func (p *writePause) retain() *writePause {
+	if p == nil || p.idleTimer != nil && !p.idleTimer.Stop() {
+		return nil
+	}
+	p.idleTimer = nil
+	return p
 }
 
 // catchUpTotal returns ErrStaleRows unless the total table gets every earlier commit within timeout.

@@ -45,7 +45,8 @@ func (s IndexStatement) isNeededBy(statement string) bool {
 	name := unquoteIdentifier(strings.TrimSpace(s.Table[strings.LastIndex(s.Table, ".")+1:]))
 	pattern := `(?i)\b(?:INSERT\s+INTO|MERGE\s+INTO|UPDATE(?:\s+ONLY)?)\s+(?:\S+\.)?"?` + regexp.QuoteMeta(name) + `(?:\W|\z)`
 	isWritten, _ := regexp.MatchString(pattern, statement) // Invalid UTF-8 is the only error, which the server reports.
-	return s.IsUnique() && isWritten
+	// The body of a new routine does not run yet.
+	return s.IsUnique() && isWritten && !strings.HasPrefix(strings.ToUpper(statement), "CREATE")
 }
 
 var (
