@@ -60,6 +60,11 @@ A file first runs without a pause, and is rolled back and repeated with one if i
 A client's transaction cannot be repeated, and its lock stops the streams. So it pauses at its first statement that locks
 a table, and resumes at the commit unless the effect needs more.
 
+A model that reviewed this saw that `BEGIN; CREATE INDEX` then stopped every table's reads and writes for the whole build.
+A pause of only one table's writes would have to fail statements in the middle of their transactions, where the proxy
+cannot hold them. So a pause that nothing is known to need ends after a statement or an idle time of 3 s. A constraint or
+a read after that gets `TS002` if a write of a locked table is in flight.
+
 ## Cost
 
 One run of each, on 4 cores of a shared machine that also ran both servers, with 4 clients that update through the
