@@ -19,8 +19,8 @@ the operator's consent:
 
 | Verdict | Example | The proxy |
 |---|---|---|
-| Certain | `WHERE id = NEW.billed_id` without a foreign key | Refuses the write. A named shard key lifts that for a trigger, and not for a policy |
-| Unknown | A computed `EXECUTE`, C code, an advisory lock, an insert that the fence checks | Runs the write. An advisory lock that only triggers take works |
+| Certain | No condition ties a table to the row, or one equates its shard key with `NEW.billed_id` or a constant | Refuses the write. A named shard key lifts that for a trigger, and not for a policy |
+| Unknown | A key that the proof loses, an undeclared foreign key, a computed `EXECUTE`, C code, an advisory lock, an insert that the fence checks | Runs the write. An advisory lock that only triggers take works |
 
 ## What went wrong
 
@@ -35,8 +35,21 @@ the operator's consent:
 - The first version stopped at a routine's boundary, so `account_id IN (SELECT list_accounts())` was a certain violation, and
   each write of its roles was refused. A model that tested the fix found it. The comparison now restricts the query that gives the
   routine's result, and anything else in such a routine counts as unknown.
+- At first every failed proof was certain, so a key that passed through `max()` refused all writes of its table even after the
+  consent. Teaching the proof more expressions could never end that. A second pass now takes each comparison that it cannot follow
+  for a confining one, and only a table that is still unconfined is certain. A policy gets no such benefit for a session's value or
+  an undeclared foreign key, because a wrong guess there admits a write that the policy denies.
+- A foreign key in the `NEW` of a `BEFORE` trigger was trusted before its check. Distrusting it always would have listed the usual
+  trigger that copies a value from its parent. It is distrusted only where a later step or trigger can skip the row or overwrite the
+  key. That needs the conditions on `TG_OP`, because many triggers end with `RETURN OLD` for a delete, or an unreachable `RETURN NULL`.
 
 ## Not proved, although right
 
-`NOT IN`, keys that pass through an array or JSON, a subquery without a key whose result is then compared with the row's key, and
+`NOT IN`, keys that pass through JSON or text, `coalesce(key, 0)`, a `BEFORE` trigger that returns a copy of `NEW`,
+a subquery without a key whose result is then compared with the row's key, and
 a foreign key that is `NOT VALID`. Adding `AND shard_key = NEW.shard_key` makes each provable.
+
+## Proved, although wrong
+
+These need a row that refers to another shard key, which is otherwise refused: a `BEFORE` trigger's write of the parent when
+`ON CONFLICT` then drops the row, and an `AFTER` trigger that deletes its row before a deferred foreign key is checked.

@@ -12,6 +12,8 @@ type occurrence struct {
 	table                  *Table
 	conditions             []*condition
 	isInserted, isConfined bool
+	// isProposed marks the NEW of a trigger before an insert.
+	isProposed bool
 }
 
 func (o *occurrence) getOperand(column *Column) *operand {
@@ -151,7 +153,9 @@ func (a *analysis) bindLocator(target *occurrence, candidate locator, equalities
 		if best == nil {
 			return nil
 		}
-		values[i] = best.values
+		if a.frame == nil { // A TableCode's only constant is NULL, which names no row.
+			values[i] = best.values
+		}
 	}
 	found := &binding{}
 	if slices.ContainsFunc(values[0], value.isSequenceValue) {
@@ -214,6 +218,7 @@ func (a *analysis) isConfining(other *operand, candidate locator, column *Column
 	}
 	return !slices.ContainsFunc(other.columns, func(source tableColumn) bool {
 		return len(candidate.columns) > 1 || !source.occurrence.isConfined || source.column.Type != column.Type ||
+			a.mayReplaceDuplicate(source, candidate) ||
 			!slices.ContainsFunc(source.occurrence.table.locators, func(known locator) bool {
 				return len(known.columns) == 1 && known.columns[0] == source.column && known.hasSameTarget(candidate)
 			})

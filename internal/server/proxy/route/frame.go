@@ -11,9 +11,9 @@ import (
 // variable is what a routine's variable or parameter may hold at any point of its body. A nil field is unknown, and so
 // is a nil *variable. The columns of its operands are those of rows that the shard has.
 type variable struct {
-	// Which of operand and row applies depends on the variable's type.
-	operand *operand
-	row     *relation
+	// Which of operand, elements and row applies depends on the variable's type.
+	operand, elements *operand
+	row               *relation
 	// text is set if the variable always has one text, or SQL that is equivalent to it. See foldText.
 	text *string
 }
@@ -31,6 +31,8 @@ type frame struct {
 	row              *relation
 	transitionTables map[string]*relation
 	hasChanged       bool
+	// labels has the names of the blocks, which can qualify a variable.
+	labels []string
 	// compared is as in pendingCall, and resultNames has the variables whose value is the result.
 	compared    *operand
 	resultNames []string
@@ -49,13 +51,9 @@ func (p *confinementProof) newFrame(searchPath string) *frame {
 
 func (f *frame) addTriggerVariables() {
 	p := f.proof
-	newRow := newLocalRow(p.table, "new")
-	for index, column := range p.table.Columns {
-		if p.code.IsBefore && p.catalog.mayRepeatInOtherShard(p.table, column) {
-			newRow.columns[index].operand = nil
-		}
+	for _, name := range []string{"new", "old"} {
+		f.variables[name] = &variable{row: newLocalRow(p.table, name)}
 	}
-	f.variables["new"], f.variables["old"] = &variable{row: newRow}, &variable{row: newLocalRow(p.table, "old")}
 	// A partition's name stands for its table.
 	for name, text := range map[string]string{
 		"tg_table_name": p.table.Name, "tg_relname": p.table.Name, "tg_table_schema": p.catalog.Schema,
@@ -77,7 +75,7 @@ func (f *frame) buildScope() *scope {
 		if current == nil {
 			current = &variable{}
 		}
-		scalars.columns = append(scalars.columns, outputColumn{name: name, operand: current.operand})
+		scalars.columns = append(scalars.columns, outputColumn{name: name, operand: current.operand, elements: current.elements})
 		if current.row != nil {
 			level.named = append(level.named, current.row.rename(name, nil))
 		}
@@ -93,13 +91,19 @@ func (f *frame) buildScope() *scope {
 
 // assignTarget takes the name of a variable, or that of a variable and its field.
 func (f *frame) assignTarget(target []string, assigned *variable) {
+	if target[0] == resultVariable {
+		assigned = f.convertResult(assigned)
+	}
 	if len(target) == 1 {
 		f.assignVariable(target[0], assigned)
 		return
 	}
-	// Whatever a trigger makes of its new row, the shard refuses it unless it is the shard's.
+	// The shard refuses a new row that is not its own. listNewRows covers one that is not stored as it is.
 	if f.transitionTables != nil && target[0] == "new" {
 		return
+	}
+	if target[0] == f.routine.Name || slices.Contains(f.labels, target[0]) {
+		f.assignVariable(target[1], assigned)
 	}
 	row := &relation{isOpen: true}
 	if current := f.variables[target[0]]; current != nil && current.row != nil {
@@ -108,8 +112,9 @@ func (f *frame) assignTarget(target []string, assigned *variable) {
 	if row.findColumn(target[1]) == nil {
 		row.columns = append(row.columns, outputColumn{name: target[1]})
 	}
-	if row.findColumn(target[1]).operand = nil; assigned != nil {
-		row.findColumn(target[1]).operand = assigned.operand
+	field := row.findColumn(target[1])
+	if field.operand, field.elements = nil, nil; assigned != nil {
+		field.operand = assigned.operand
 	}
 	f.assignVariable(target[0], &variable{row: row})
 }
@@ -120,7 +125,7 @@ func (f *frame) assignVariable(name string, assigned *variable) {
 		return
 	}
 	if !isAssigned && assigned != nil {
-		current = assigned // The union below drops its constants.
+		current = assigned // The union below replaces its constants.
 	}
 	united, isWider := uniteVariables(current, assigned)
 	f.variables[name], f.hasChanged = united, f.hasChanged || isWider || !isAssigned
@@ -132,7 +137,9 @@ func uniteVariables(current, added *variable) (united *variable, isWider bool) {
 		return nil, current != nil
 	}
 	united = &variable{}
+	var hasMoreElements bool
 	united.operand, isWider = uniteColumns(current.operand, added.operand)
+	united.elements, hasMoreElements = uniteColumns(current.elements, added.elements)
 	if current.text != nil && added.text != nil && *current.text == *added.text {
 		united.text = current.text
 	}
@@ -146,24 +153,32 @@ func uniteVariables(current, added *variable) (united *variable, isWider bool) {
 			}
 			var isWiderColumn bool
 			united.row.columns[index].operand, isWiderColumn = uniteColumns(column.operand, other)
-			isWider = isWider || isWiderColumn
+			united.row.columns[index].elements, isWider = nil, isWider || isWiderColumn
 		}
 	}
-	return united, isWider || united.text != current.text || (united.row == nil) != (current.row == nil)
+	return united, isWider || hasMoreElements || united.text != current.text || (united.row == nil) != (current.row == nil)
 }
 
-// uniteColumns returns nil if either operand has a constant other than NULL, which no row of the shard has provided.
+// uniteColumns leaves out NULL, and replaces the other constants by externalValue.
 func uniteColumns(current, added *operand) (united *operand, isWider bool) {
-	if current == nil || added == nil || current.hasConstant() || added.hasConstant() {
+	if current == nil || added == nil {
 		return nil, current != nil
 	}
 	united = &operand{columns: slices.Clone(current.columns)}
+	if current.hasConstant() || added.hasConstant() {
+		united.values = []value{externalValue}
+	}
 	for _, next := range added.columns {
-		if !slices.ContainsFunc(united.columns, func(known tableColumn) bool { return known.column == next.column }) {
+		if !slices.ContainsFunc(united.columns, next.isEquivalent) {
 			united.columns = append(united.columns, next)
 		}
 	}
-	return united, len(united.columns) > len(current.columns)
+	return united, len(united.columns) > len(current.columns) || united.hasConstant() != current.hasConstant()
+}
+
+// isEquivalent reports whether the two confine the same statements, once their rows are confined.
+func (c tableColumn) isEquivalent(other tableColumn) bool {
+	return c.column == other.column && c.occurrence.isProposed == other.occurrence.isProposed
 }
 
 func (o *operand) hasConstant() bool {
@@ -172,7 +187,10 @@ func (o *operand) hasConstant() bool {
 
 // getVariable returns what an assignment of an expression gives. It must follow walk.
 func (a *analysis) getVariable(node ast.Node, visible *scope) *variable {
-	result := &variable{operand: a.getOperand(node, visible), row: a.getRow(node, visible)}
+	result := &variable{operand: a.getOperand(node, visible), elements: a.getElements(node, visible), row: a.getRow(node, visible)}
+	if result.operand == nil && a.frame.proof.code.IsPolicy && !a.mayDependOnRow(node, visible) {
+		result.operand = newConstant(externalValue)
+	}
 	if text, isKnown := a.foldText(node); isKnown {
 		result.text = &text
 	}
@@ -189,6 +207,10 @@ func (a *analysis) getRow(node ast.Node, visible *scope) *relation {
 		}
 	case *ast.ParamRef:
 		return visible.findRelation("$" + strconv.Itoa(node.Number))
+	case *ast.FuncCall:
+		if a.frame != nil {
+			return a.getResult(node, visible).row
+		}
 	case *ast.CoalesceExpr:
 		alternatives = getItems(node.Args)
 	case *ast.CaseExpr:
@@ -206,29 +228,4 @@ func (a *analysis) getRow(node ast.Node, visible *scope) *relation {
 		return nil
 	}
 	return united.row
-}
-
-// getVariableOperand is getOperand for the expressions by which only a routine names a row's column.
-func (a *analysis) getVariableOperand(node ast.Node, visible *scope) (result *operand, isHandled bool) {
-	if len(a.aliases) > 0 {
-		if alias := a.aliases[a.describeExpression(node)]; alias != nil {
-			return alias, true
-		}
-	}
-	switch node := node.(type) {
-	case *ast.ParamRef:
-		if parameter := a.frame.variables["$"+strconv.Itoa(node.Number)]; parameter != nil {
-			return parameter.operand, true
-		}
-		return nil, true
-	case *ast.CaseExpr:
-		return a.getListOperand(listCaseResults(node), visible), true
-	case *ast.A_Indirection:
-		if row, names := a.getRow(node.Arg, visible), a.getNames(node.Indirection); row != nil && len(names) == 1 {
-			if column := row.findColumn(names[0]); column != nil {
-				return column.operand, true
-			}
-		}
-	}
-	return nil, false
 }

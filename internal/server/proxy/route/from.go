@@ -122,16 +122,25 @@ func (a *analysis) analyzeFunction(item *ast.RangeFunction, visible *scope) *rel
 	if call != nil {
 		_, result.name = splitName(a.getNames(call.Funcname))
 	}
-	if call == nil || item.IsRowsFrom || item.ColDefList != nil || !a.isUnnest(call) {
+	if call == nil || item.IsRowsFrom || item.ColDefList != nil {
+		return a.applyAlias(result, item.Alias)
+	}
+	if !a.isUnnest(call) {
+		if a.frame != nil && !item.Ordinality {
+			result = a.analyzeResultRelation(call, a.applyAlias(result, item.Alias).name, visible)
+		}
 		return a.applyAlias(result, item.Alias)
 	}
 	result.isComplete = !item.Ordinality
 	for _, argument := range call.Args.Items {
-		if !a.hasScalarElements(argument) { // Each field of a composite type is a column.
+		elements := a.getElements(argument, visible)
+		hasKeys := a.frame != nil && elements != nil && len(elements.columns) > 0 &&
+			!slices.ContainsFunc(elements.columns, func(source tableColumn) bool { return source.column.Type == OtherType })
+		if !hasKeys && !a.hasScalarElements(argument) { // Each field of a composite type is a column.
 			result.isComplete = false
 			break
 		}
-		result.columns = append(result.columns, outputColumn{name: "unnest", operand: a.getElements(argument, visible)})
+		result.columns = append(result.columns, outputColumn{name: "unnest", operand: elements})
 	}
 	result.positionCount = len(result.columns)
 	if item.Alias != nil && len(call.Args.Items) == 1 && len(result.columns) == 1 {
@@ -204,7 +213,9 @@ func (a *analysis) joinColumns(join *ast.JoinExpr, left, right *relation) (*rela
 		a.spendSteps(len(left.columns) + len(right.columns))
 		leftOperand := newItemScope(left).resolveColumn([]string{name})
 		rightOperand := newItemScope(right).resolveColumn([]string{name})
-		filter.addEquality(leftOperand, rightOperand)
+		if filter.addEquality(leftOperand, rightOperand); a.frame != nil {
+			a.joinedOperands = append(a.joinedOperands, [2]*operand{leftOperand, rightOperand})
+		}
 		merged := leftOperand
 		if join.Jointype == ast.JOIN_RIGHT {
 			merged = rightOperand

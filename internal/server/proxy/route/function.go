@@ -28,7 +28,7 @@ func (a *analysis) getCallOperand(call *ast.FuncCall, visible *scope) *operand {
 	found, _ := a.findObject(Function, schema, name)
 	switch {
 	case a.frame != nil && slices.Contains(a.deferredNames, name):
-		return a.frame.proof.getResult(a, pendingCall{node: call, visible: visible})
+		return a.getResult(call, visible).operand
 	case a.isUnnest(call) && len(arguments) == 1:
 		return a.getElements(arguments[0], visible)
 	case slices.Contains(uniqueFunctions, name):

@@ -132,6 +132,11 @@ func (a *analysis) getConstant(constant *ast.A_Const) *operand {
 func (a *analysis) getElements(node ast.Node, visible *scope) *operand {
 	a.enter()
 	defer a.leave()
+	if a.frame != nil {
+		if result, isHandled := a.getVariableElements(removeParentheses(node), visible); isHandled {
+			return result
+		}
+	}
 	switch array := removeParentheses(node).(type) {
 	case *ast.A_Const, *ast.ParamRef:
 		result := a.getOperand(array, visible)

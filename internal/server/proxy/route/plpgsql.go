@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// routineStep is one use of SQL in a routine's body. The order and the conditions of the steps do not matter to a proof.
+// routineStep is one use of SQL in a routine's body. Only traceFlow depends on the order of the steps.
 type routineStep struct {
 	// text is a statement, or "" if the targets get an unknown value. With isDynamic, it selects the text of an EXECUTE
 	// and then the values after USING.
@@ -16,6 +16,12 @@ type routineStep struct {
 	targets      [][]string
 	isExpression bool
 	alias        string
+	// keyword is set for a control structure, and expression then has its condition or its value.
+	keyword    string
+	expression lexemes
+	// label is the name of a block. typeNames has the names in the type of a declaration.
+	label     string
+	typeNames []string
 }
 
 // routineSplitter divides PL/pgSQL as its own grammar does: an expression ends at a keyword outside parentheses.
@@ -34,9 +40,12 @@ func splitRoutine(routine *Routine) []routineStep {
 		case first.matches("#"):
 			s.skip(3) // # option value
 		case first.matches("<"):
+			s.addStep(routineStep{label: s.rest.get(2).text})
 			s.skip(5) // << label >>
 		case first.matches("declare", "begin"):
-			isDeclaring = first.matches("declare")
+			if isDeclaring = first.matches("declare"); !isDeclaring {
+				s.addKeyword("begin", nil)
+			}
 			s.skip(1)
 		case isDeclaring:
 			s.addDeclaration(s.readUntil(";"))
@@ -84,6 +93,16 @@ func (s *routineSplitter) addExpression(expression lexemes, targets ...[]string)
 	s.addStep(routineStep{text: "SELECT " + s.getText(expression), targets: targets, isExpression: true})
 }
 
+// addKeyword adds a step without SQL for traceFlow.
+func (s *routineSplitter) addKeyword(keyword string, expression lexemes) {
+	s.addStep(routineStep{keyword: keyword, expression: expression})
+}
+
+// addBranch takes the text that precedes the expression in a statement that evaluates it.
+func (s *routineSplitter) addBranch(keyword, prefix string, expression lexemes) {
+	s.addStep(routineStep{text: prefix + s.getText(expression), keyword: keyword, expression: expression})
+}
+
 // addSQLStatement takes a statement of a body in SQL.
 func (s *routineSplitter) addSQLStatement(statement lexemes) {
 	if statement.get(0).matches("begin") && statement.get(1).matches("atomic") {
@@ -106,15 +125,24 @@ func (s *routineSplitter) addDeclaration(declaration lexemes) {
 		_, query, _ := rest.cut("for", "is")
 		s.addQuery(query, target)
 	} else if declaration[1].matches("alias") {
-		s.addStep(routineStep{targets: target, alias: declaration[len(declaration)-1].text})
-	} else if _, initial, hasInitial := declaration[1:].cut("=", "default"); hasInitial {
-		s.addExpression(initial, target...)
+		original := declaration[len(declaration)-1].text
+		s.addStep(routineStep{targets: target, alias: original})
+		s.addStep(routineStep{targets: [][]string{{original}}, alias: declaration[0].text})
+	} else {
+		dataType, initial, hasInitial := declaration[1:].cut("=", "default")
+		s.addStep(routineStep{typeNames: readNames(s.getText(dataType))})
+		if hasInitial {
+			s.addExpression(initial, target...)
+		}
 	}
 }
 
 func (s *routineSplitter) readStatement() {
 	first := s.rest[0]
 	if target, value, isAssignment := cutAssignment(s.rest); isAssignment {
+		if left := s.rest[:len(s.rest)-len(value)-1]; target[len(target)-1] == "" { // It has subscripts.
+			s.addStep(routineStep{text: "SELECT " + strings.TrimSuffix(s.getText(left), ":")})
+		}
 		s.rest = value
 		s.addExpression(s.readUntil(";"), target)
 		return
@@ -122,23 +150,29 @@ func (s *routineSplitter) readStatement() {
 	switch {
 	case first.matches("else", "loop", "exception", ";"):
 		s.skip(1)
+		s.addKeyword(first.text, nil)
 	case first.matches("if", "elsif", "elseif"):
 		s.skip(1)
-		s.addStep(routineStep{text: "SELECT WHERE " + s.getText(s.readUntil("then"))})
+		s.addBranch(strings.Replace(first.text, "elseif", "elsif", 1), "SELECT WHERE ", s.readUntil("then"))
 	case first.matches("case"):
 		s.skip(1)
-		s.addExpression(s.readUntil("when"))
-		s.addExpression(s.readUntil("then"))
+		s.addBranch("case", "SELECT ", s.readUntil("when"))
+		s.addBranch("when", "SELECT ", s.readUntil("then"))
 	case first.matches("when"):
 		s.skip(1)
-		s.addExpression(s.readUntil("then"))
+		s.addBranch("when", "SELECT ", s.readUntil("then"))
 	case first.matches("while"):
 		s.skip(1)
-		s.addExpression(s.readUntil("loop"))
+		s.addBranch("loop", "SELECT ", s.readUntil("loop"))
 	case first.matches("for", "foreach"):
 		s.skip(1)
-		targets, _ := readTargets(s.readUntil("in"))
-		s.addLoop(s.readUntil("loop"), targets)
+		s.addKeyword("loop", nil)
+		targets, slice := readTargets(s.readUntil("in"))
+		if source := s.readUntil("loop"); source.get(0).matches("array") && len(targets) == 1 && len(slice) == 0 {
+			s.addStep(routineStep{text: "SELECT pg_catalog.unnest(" + s.getText(source[1:]) + ")", targets: targets, isExpression: true})
+		} else {
+			s.addLoop(source, targets)
+		}
 	default:
 		s.addCommand(s.readUntil(";"))
 	}
@@ -194,96 +228,5 @@ func (s *routineSplitter) addLoop(source lexemes, targets [][]string) {
 		bounds, _, _ := source.cut("by")
 		s.addStep(routineStep{text: "SELECT " + strings.Replace(s.getText(bounds), "..", ",", 1)})
 		s.addStep(routineStep{targets: targets})
-	}
-}
-
-// addQuery takes a statement or an EXECUTE, which may have INTO.
-func (s *routineSplitter) addQuery(query lexemes, targets [][]string) {
-	text := s.getText(query)
-	for before, after, hasInto := query.cut("into"); hasInto; before, after, hasInto = after.cut("into") {
-		if before.get(len(before)-1).matches("insert", "merge") {
-			continue
-		}
-		prefix := query[:len(query)-len(after)-1]
-		if after.get(0).matches("strict") {
-			after = after[1:]
-		}
-		targets, after = readTargets(after)
-		text = s.getText(prefix) + " " + s.getText(after)
-		break
-	}
-	if !query.get(0).matches("execute") {
-		s.addStep(routineStep{text: text, targets: targets})
-		return
-	}
-	s.addStep(routineStep{text: "SELECT " + replaceUsing(text[len("execute"):]), targets: targets, isDynamic: true})
-}
-
-// replaceUsing makes one list of `values USING values`.
-func replaceUsing(text string) string {
-	all := readLexemes(lexer{text: text}, nil, maxLexemeCount)
-	before, _, hasUsing := all.cut("using")
-	if !hasUsing {
-		return text
-	}
-	keyword := all[len(before)]
-	if len(before) == 0 {
-		return text[keyword.end:]
-	}
-	return text[:keyword.start] + "," + text[keyword.end:]
-}
-
-// addCommand takes a statement that ends at a semicolon.
-func (s *routineSplitter) addCommand(command lexemes) {
-	if len(command) == 0 {
-		return
-	}
-	switch first, rest := command[0], command[1:]; {
-	case first.matches("end", "null", "close", "move"):
-	case first.matches("return") && rest.get(0).matches("query"):
-		s.addQuery(rest[1:], [][]string{{resultVariable}})
-	case first.matches("return") && rest.get(0).matches("next"):
-		s.addExpression(rest[1:], []string{resultVariable})
-	case first.matches("return"):
-		s.addExpression(rest, []string{resultVariable})
-	case first.matches("perform", "assert"):
-		s.addStep(routineStep{text: "SELECT " + s.getText(rest)})
-	case first.matches("exit", "continue"):
-		_, condition, _ := rest.cut("when")
-		s.addExpression(condition)
-	case first.matches("raise"):
-		for rest.get(0).kind == wordToken && !rest[0].matches("using") {
-			rest = rest[1:]
-		}
-		s.addStep(routineStep{text: "SELECT " + strings.ReplaceAll(replaceUsing(s.getText(rest)), ":=", " =")})
-	case first.matches("open"):
-		if _, query, hasQuery := rest.cut("for"); hasQuery {
-			s.addQuery(query, [][]string{{rest[0].text}})
-		} else {
-			s.addExpression(rest[min(1, len(rest)):])
-		}
-	case first.matches("fetch"):
-		before, after, _ := rest.cut("into")
-		if targets, _ := readTargets(after); len(targets) == 1 && len(targets[0]) == 1 {
-			s.addStep(routineStep{targets: targets, alias: before.get(len(before) - 1).text})
-		} else {
-			s.addStep(routineStep{targets: targets})
-		}
-	case first.matches("get", "call"):
-		s.addOutputs(command)
-	default:
-		s.addQuery(command, nil)
-	}
-}
-
-// addOutputs takes a GET DIAGNOSTICS or a CALL, which may assign any variable that it names alone.
-func (s *routineSplitter) addOutputs(command lexemes) {
-	if command[0].matches("call") {
-		s.addStep(routineStep{text: s.getText(command)})
-	}
-	for index, current := range command {
-		if current.isName() && command.get(index+1).matches(",", ")", "=", ":") && !command.get(index-1).matches(".") {
-			s.addStep(routineStep{targets: [][]string{{current.text}}})
-		}
 	}
 }

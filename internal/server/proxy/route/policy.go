@@ -64,7 +64,8 @@ func (a *analysis) restrictQuery(node ast.Node, result *relation, compared *oper
 		return
 	}
 	if function, isFunction := items[0].(*ast.RangeFunction); isFunction && len(items) == 1 {
-		if _, isColumn := target.(*ast.ColumnRef); isColumn && len(function.Functions.Items) == 1 && !function.Ordinality {
+		column, isColumn := target.(*ast.ColumnRef)
+		if isColumn && len(function.Functions.Items) == 1 && !function.Ordinality && !a.mayBeOuterColumn(column, result.level) {
 			a.restrictResult(function.Functions.Items[0].(*ast.NodeList).Items[0], compared)
 		}
 		return
@@ -72,6 +73,15 @@ func (a *analysis) restrictQuery(node ast.Node, result *relation, compared *oper
 	equality := &condition{}
 	equality.addEquality(a.getOperand(a.findAggregatedElement(target), result.level), compared)
 	result.level.addCondition(equality)
+}
+
+// mayBeOuterColumn reports whether reference can name a variable or a column of an enclosing query.
+func (a *analysis) mayBeOuterColumn(reference *ast.ColumnRef, level *scope) bool {
+	names := a.getNames(reference.Fields)
+	if len(names) > 1 {
+		return level.named[0].name != names[0]
+	}
+	return level.named[0].name != names[0] && level.parent.findColumn(names) != nil
 }
 
 // findAggregatedElement returns x for array_agg(x), also with '{}' in place of NULL, and otherwise target.
@@ -90,20 +100,21 @@ func (a *analysis) findAggregatedElement(target ast.Node) ast.Node {
 	return target
 }
 
-// findReturnedVariable returns the variable of a body that only declares it, assigns it once and returns it, or "".
-func findReturnedVariable(routine *Routine) string {
+// listResultVariables returns the variables whose query only gives the routine its result. Beside resultVariable, that is
+// one that the body only declares, assigns once and returns.
+func listResultVariables(routine *Routine) []string {
 	const expectedUseCount = 3
 	body := readLexemes(lexer{text: routine.Body}, nil, maxLexemeCount)
+	if slices.ContainsFunc(body, func(l lexeme) bool { return l.matches("found", "strict", "diagnostics") }) {
+		return nil
+	}
 	index := slices.IndexFunc(body, func(l lexeme) bool { return l.matches("return") })
-	if index < 0 || !body.get(index+2).matches(";") ||
-		slices.ContainsFunc(body, func(l lexeme) bool { return l.matches("found", "strict", "diagnostics") }) {
-		return ""
+	name := body.get(index + 1).text
+	if index < 0 || !body.get(index+2).matches(";") || slices.Contains(routine.ParameterNames, name) ||
+		len(slices.DeleteFunc(body, func(l lexeme) bool { return l.text != name })) != expectedUseCount {
+		return []string{resultVariable}
 	}
-	name := body[index+1].text
-	if len(slices.DeleteFunc(body, func(l lexeme) bool { return l.text != name })) != expectedUseCount {
-		return ""
-	}
-	return name
+	return []string{resultVariable, name}
 }
 
 // findRowAliases records each expression that a conjunct of predicate equates with a column of the row, as in

@@ -3,7 +3,6 @@ package route
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/multigres/multigres/go/common/parser/ast"
@@ -20,6 +19,8 @@ type confinementProof struct {
 	catalog *Catalog
 	code    *TableCode
 	table   *Table
+	// allCode has the code of the whole group.
+	allCode []*TableCode
 
 	// uses has the co-located tables that the code reads and writes, whose own code then runs too.
 	uses           map[tableUse]bool
@@ -46,21 +47,41 @@ func (p *confinementProof) prove() {
 		}
 		root.row = newLocalRow(p.table, code.Relation)
 		root.addTriggerVariables() // For a trigger's condition.
-		root.analyzeStatement("SELECT WHERE "+code.Expression, false)
+		if code.IsBefore {
+			root.variables["new"] = p.listNewRows(make([]routineStep, 1))[0]
+		}
+		if code.IsPolicy || code.Trigger != "" {
+			root.analyzeStatement("SELECT WHERE "+code.Expression, false)
+		} else { // NULL passes a check, unlike a WHERE.
+			root.analyzeStatement("SELECT "+code.Expression, false)
+		}
 		return
 	}
-	for _, routine := range p.catalog.routines[routineKey{name: code.Function}] {
-		if routine.Schema != code.FunctionSchema || len(routine.ParameterTypes) > 0 {
-			continue
-		}
+	if routine := p.catalog.findTriggerFunction(code); routine != nil {
 		trigger := p.newFrame(routine.SearchPath)
 		trigger.addTriggerVariables()
 		p.analyzeRoutine(routine, trigger)
 	}
 }
 
-// analyzeRoutine repeats the analysis of a body until its variables are stable. They only ever become less known, so
-// no pass reports what the last one would not.
+// findTriggerFunction returns nil for an expression.
+func (c *Catalog) findTriggerFunction(code *TableCode) *Routine {
+	for _, routine := range c.routines[routineKey{name: code.Function}] {
+		if routine.Schema == code.FunctionSchema && len(routine.ParameterTypes) == 0 {
+			return routine
+		}
+	}
+	return nil
+}
+
+// checkType reports the constraints of a domain, which run whenever a variable of it is assigned.
+func (p *confinementProof) checkType(name string) {
+	if p.catalog.tables[name] == nil && len(p.catalog.objects[objectKey{Type, name}]) > 0 && p.catalog.getImplicitReach(name) != 0 {
+		p.report(false, "may use rows of another shard key through the type %q", name)
+	}
+}
+
+// analyzeRoutine repeats the analysis of a body until its variables are stable. Only the last pass reports.
 func (p *confinementProof) analyzeRoutine(routine *Routine, callee *frame) {
 	if routine.Body == "" {
 		p.report(false, "calls %s(), whose statements are unknown", routine.Name)
@@ -70,73 +91,26 @@ func (p *confinementProof) analyzeRoutine(routine *Routine, callee *frame) {
 		callee.role = p.callers[len(p.callers)-1].role
 	}
 	callee.routine, p.callers = routine, append(p.callers, callee)
-	steps := splitRoutine(routine)
+	for _, oid := range append(slices.Clip(routine.ParameterTypes), routine.ResultType) {
+		if dataType := p.catalog.types[oid]; dataType != nil {
+			p.checkType(dataType.Name)
+		}
+	}
+	steps, violationCount := splitRoutine(routine), len(p.violations)
+	var newRows []*variable
+	if callee.transitionTables != nil && p.code.IsBefore {
+		newRows = p.listNewRows(steps)
+	}
 	for callee.hasChanged = true; callee.hasChanged; {
-		callee.hasChanged = false
-		for _, step := range steps {
+		callee.hasChanged, p.violations = false, p.violations[:violationCount]
+		for index, step := range steps {
+			if newRows != nil {
+				callee.variables["new"] = newRows[index]
+			}
 			callee.analyzeStep(step)
 		}
 	}
 	p.callers = p.callers[:len(p.callers)-1]
-}
-
-// resultVariable has what a routine returns.
-const resultVariable = "\x03result"
-
-// getResult returns the operand of a call's result. It is unknown if an argument is from a row of the same statement.
-func (p *confinementProof) getResult(a *analysis, call pendingCall) *operand {
-	result, isKnown := a.results[call.node]
-	if !isKnown {
-		result = p.analyzeResult(a, call)
-		a.results[call.node] = result
-	}
-	return result
-}
-
-func (p *confinementProof) analyzeResult(a *analysis, call pendingCall) *operand {
-	for _, argument := range getItems(call.node.Args) {
-		given := a.getOperand(argument, call.visible)
-		if given == nil || slices.ContainsFunc(given.columns, func(read tableColumn) bool { return !read.occurrence.isConfined }) {
-			return nil
-		}
-	}
-	// The call is analyzed again once its statement is, when more is known of it.
-	violationCount := len(p.violations)
-	results := p.analyzeCall(a, call)
-	if p.violations = p.violations[:violationCount]; len(results) == 1 && results[0] != nil {
-		return results[0].operand
-	}
-	return nil
-}
-
-// analyzeCall follows a call whose arguments are from rows of the shard, and returns the result of each overload.
-func (p *confinementProof) analyzeCall(a *analysis, call pendingCall) (results []*variable) {
-	use, _ := a.describeUse(call.node)
-	candidates := slices.DeleteFunc(a.listCandidates(use), func(routine *Routine) bool {
-		return routine.Schema == systemSchema || !p.catalog.acceptsArguments(routine, make([]uint32, len(use.arguments)))
-	})
-	for _, routine := range candidates {
-		// A recursive call adds its arguments to the parameters of the first.
-		index := slices.IndexFunc(p.callers, func(caller *frame) bool { return caller.routine == routine })
-		callee := p.newFrame(routine.SearchPath)
-		if index >= 0 {
-			callee = p.callers[index]
-		} else if call.compared != nil {
-			callee.compared, callee.resultNames = call.compared, []string{resultVariable, findReturnedVariable(routine)}
-		}
-		callee.bindParameters(routine, a, getItems(call.node.Args), call.visible)
-		var result *variable
-		switch {
-		case index >= 0:
-		case len(p.callers) >= maxCallDepth:
-			p.report(false, "calls routines that are nested too deeply to follow")
-		default:
-			p.analyzeRoutine(routine, callee)
-			result = callee.variables[resultVariable]
-		}
-		results = append(results, result)
-	}
-	return results
 }
 
 // proofState is the part of an analysis that only a statement of a TableCode has.
@@ -146,7 +120,10 @@ type proofState struct {
 	calls []pendingCall
 	// deferredNames has the names of calls.
 	deferredNames []string
-	results       map[*ast.FuncCall]*operand
+	results       map[*ast.FuncCall]*variable
+	// expressions has the arguments of walk, and joinedOperands the sides of each USING.
+	expressions    []scopedExpression
+	joinedOperands [][2]*operand
 	// targets has the select list of a query without FROM.
 	targets        []ast.Node
 	locksReference bool
@@ -158,24 +135,6 @@ type proofState struct {
 	aliases map[string]*operand
 }
 
-// pendingCall is a call of a routine that may use a co-located table.
-type pendingCall struct {
-	node    *ast.FuncCall
-	visible *scope
-	// compared is set if only a result that equals it matters. See restrictResult.
-	compared *operand
-}
-
-// deferCall reports whether the proof follows the call, so that the reach of its name does not apply.
-func (a *analysis) deferCall(call *ast.FuncCall, visible *scope) bool {
-	use, _ := a.describeUse(call)
-	if a.frame == nil || a.catalog.reach[codeKey{use.name, OnCall}]&tableCodeFlags == 0 {
-		return false
-	}
-	a.calls, a.deferredNames = append(a.calls, pendingCall{node: call, visible: visible}), append(a.deferredNames, use.name)
-	return true
-}
-
 // analyzeStatement proves one statement of SQL, and returns its analysis and its result. Both are nil after a failure.
 // isResult means that its value is what the routine returns.
 func (f *frame) analyzeStatement(text string, isResult bool) (a *analysis, result *relation) {
@@ -185,7 +144,7 @@ func (f *frame) analyzeStatement(text string, isResult bool) (a *analysis, resul
 	statement := readLexemes(query.newLexer(), query.holes, maxLexemeCount)
 	remainingSteps := minStepCount
 	a = newAnalysis(query, f.schemas, statement, &remainingSteps)
-	a.frame, a.results = f, map[*ast.FuncCall]*operand{}
+	a.frame, a.results = f, map[*ast.FuncCall]*variable{}
 	refusal := errTooLarge
 	if p.statementCount++; p.statementCount <= maxProofStatementCount {
 		refusal = a.tryAnalysis(func(node ast.Stmt) { result = a.proveStatement(node, isResult) })
@@ -236,13 +195,10 @@ func (a *analysis) proveStatement(node ast.Stmt, isResult bool) (result *relatio
 		a.occurrences[0].isConfined = true // The cursor's query has a proof of its own.
 	}
 	flags, shape := a.plan.Flags|a.hiddenFlags, describeText(a.query.Text, a.lexemes)
-	switch isConfined := a.confineOccurrences() == nil && len(a.plan.lookups) == 0; {
-	case !isConfined:
-		// The fence refuses a new row of another shard, so an insert alone either is right or fails.
-		isCertain := len(a.plan.lookups) > 0 || a.conflictRefusal != nil ||
-			slices.ContainsFunc(a.occurrences, func(rows *occurrence) bool { return !rows.isConfined && !rows.isInserted })
-		p.report(isCertain, "may use rows of another shard key: %s", shape)
-		return nil
+	switch {
+	case a.confineOccurrences() != nil:
+		p.report(a.isCertainlyCrossShard(), "may use rows of another shard key: %s", shape)
+		result = nil
 	case a.hiddenFlags&ReadsShard != 0:
 		p.report(false, "may use rows of another shard key through %q: %s", a.readerName, shape)
 	case flags&UsesAdvisoryLock != 0:
@@ -263,7 +219,12 @@ func (a *analysis) proveStatement(node ast.Stmt, isResult bool) (result *relatio
 func (f *frame) analyzeStep(step routineStep) {
 	var a *analysis
 	var result *relation
+	for _, name := range step.typeNames {
+		f.proof.checkType(name)
+	}
 	switch {
+	case step.label != "":
+		f.labels = append(f.labels, step.label)
 	case step.alias != "":
 		f.assignVariable(step.targets[0][0], f.variables[step.alias])
 		return
@@ -279,27 +240,8 @@ func (f *frame) analyzeStep(step routineStep) {
 		case step.isExpression && len(a.targets) == 1:
 			assigned = a.getVariable(a.targets[0], f.buildScope())
 		default:
-			assigned = &variable{operand: result.getOperand(index), row: result}
+			assigned = &variable{operand: result.getOperand(index), elements: result.getElements(index), row: result}
 		}
 		f.assignTarget(target, assigned)
-	}
-}
-
-// bindParameters gives the parameters of routine the arguments of a call.
-func (f *frame) bindParameters(routine *Routine, a *analysis, arguments []ast.Node, visible *scope) {
-	values := make([]*variable, len(routine.ParameterTypes))
-	for index, argument := range arguments {
-		if named, isNamed := argument.(*ast.NamedArgExpr); isNamed {
-			index, argument = slices.Index(routine.ParameterNames, a.getName(named.Name)), named.Arg
-		}
-		if index >= 0 && index < len(values) && (!routine.IsVariadic || index < len(values)-1) {
-			values[index] = a.getVariable(argument, visible)
-		}
-	}
-	for index, value := range values {
-		f.assignVariable("$"+strconv.Itoa(index+1), value)
-		if index < len(routine.ParameterNames) && routine.ParameterNames[index] != "" {
-			f.assignVariable(routine.ParameterNames[index], value)
-		}
 	}
 }

@@ -21,6 +21,9 @@ func (a *analysis) analyzeCTE(cte *ast.CommonTableExpr, isRecursive bool, level 
 	first := a.analyzeQuery(union.Larg, level)
 	assumed := first.rename(name, a.getNames(cte.Aliascolnames))
 	assumed.condition, assumed.input, assumed.flags = nil, nil, 0
+	for index := range assumed.columns {
+		assumed.columns[index].elements = nil
+	}
 	level.ctes[name] = assumed
 	occurrenceCount, callCount, subqueries := len(a.occurrences), len(a.calls), a.subqueries
 	for {
@@ -40,6 +43,6 @@ func (a *analysis) analyzeCTE(cte *ast.CommonTableExpr, isRecursive bool, level 
 // covers reports whether other has only NULL and columns that o has too, although of other rows.
 func (o *operand) covers(other *operand) bool {
 	return other != nil && !other.hasConstant() && !slices.ContainsFunc(other.columns, func(added tableColumn) bool {
-		return !slices.ContainsFunc(o.columns, func(known tableColumn) bool { return known.column == added.column })
+		return !slices.ContainsFunc(o.columns, added.isEquivalent)
 	})
 }

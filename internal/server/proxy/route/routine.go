@@ -24,6 +24,8 @@ type Routine struct {
 
 	// The other fields are set for a routine in SQL or PL/pgSQL that initdb has not created.
 	ParameterNames []string
+	// ResultNames has the output parameters, or else the fields of a composite result.
+	ResultNames []string
 	// Definer is the owner of a routine with SECURITY DEFINER.
 	SearchPath, Definer string
 	// Body is "" for one that is stored parsed, and that could not be deparsed. ID is then its key in the texts.

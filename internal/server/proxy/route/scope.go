@@ -31,7 +31,9 @@ type outputColumn struct {
 	name string
 	// operand is nil if the values are unknown.
 	operand *operand
-	types   typeSet
+	// elements is the operand of an array's elements. Only a TableCode's statements have it.
+	elements *operand
+	types    typeSet
 }
 
 func newRelation(name string, columns []outputColumn) *relation {

@@ -183,7 +183,7 @@ func (a *analysis) uniteRelations(left, right *relation) *relation {
 	result.condition, result.input, result.flags = nil, nil, left.flags|right.flags
 	for i := range result.columns {
 		result.columns[i].operand = a.uniteOperands(left.getOperand(i), right.getOperand(i))
-		result.columns[i].types = nil
+		result.columns[i].elements, result.columns[i].types = nil, nil
 	}
 	return result
 }
@@ -206,7 +206,10 @@ func (a *analysis) analyzeTargets(targets *ast.NodeList, level *scope) *relation
 		if name == "" {
 			name = a.getColumnName(target.Val)
 		}
-		column := outputColumn{name, a.getOperand(target.Val, level), a.inferColumnTypes(target.Val, level)}
+		column := outputColumn{name: name, operand: a.getOperand(target.Val, level), types: a.inferColumnTypes(target.Val, level)}
+		if a.frame != nil {
+			column.elements = a.getElements(target.Val, level)
+		}
 		result.appendColumns(newRelation("", []outputColumn{column}))
 		result.isOpen = result.isOpen || name == ""
 	}

@@ -27,7 +27,9 @@ type TableCode struct {
 	FunctionSchema, Function string
 	Arguments                []string
 	TransitionTables         []string
-	IsBefore                 bool
+	// Trigger is the name of a trigger, also for its condition. IsBefore means that it fires before each row.
+	Trigger  string
+	IsBefore bool
 }
 
 // Cascade is the write of Child that a foreign key adds to a delete.
@@ -41,8 +43,8 @@ type CrossShardCode struct {
 	*TableCode
 	// Reason completes a sentence whose subject is the code.
 	Reason string
-	// IsCertain means that it has a statement on rows of any shard. Otherwise the planner cannot tell what it does, or
-	// the difference depends on the other clients, as for an advisory lock.
+	// IsCertain is as in isCertainlyCrossShard for one of its statements. Otherwise the planner cannot tell what it
+	// does, or the difference depends on the other clients, as for an advisory lock.
 	IsCertain bool
 }
 
@@ -101,7 +103,7 @@ func (c *Catalog) analyzeTableCode(code []*TableCode) {
 		if flags&tableCodeFlags == 0 {
 			continue
 		}
-		proof := &confinementProof{catalog: c, code: current, table: table, uses: map[tableUse]bool{}}
+		proof := &confinementProof{catalog: c, code: current, allCode: code, table: table, uses: map[tableUse]bool{}}
 		proof.prove()
 		c.crossShardCode = append(c.crossShardCode, proof.violations...)
 		for _, event := range current.Events {
@@ -173,23 +175,9 @@ func (a *analysis) addTableCode(table *Table, event Event) {
 func newLocalRow(table *Table, name string) *relation {
 	row, result := &occurrence{table: table, isConfined: true}, newRelation(name, nil)
 	for _, column := range table.Columns {
-		result.appendColumns(newRelation("", []outputColumn{{column.Name, row.getOperand(column), typeSet{column.TypeOID}}}))
+		result.appendColumns(newRelation("", []outputColumn{
+			{name: column.Name, operand: row.getOperand(column), types: typeSet{column.TypeOID}},
+		}))
 	}
 	return result
-}
-
-// mayRepeatInOtherShard reports whether a new row's value of column says nothing about the shard of a row that has it.
-// Before its row is stored, a trigger looks for a unique value in order to avoid it.
-func (c *Catalog) mayRepeatInOtherShard(table *Table, column *Column) bool {
-	if column.IsGenerated || len(table.UniqueKeys) > 0 && slices.Contains(table.UniqueKeys[0].Columns, column.Name) {
-		return false
-	}
-	for _, other := range c.tables {
-		for _, candidate := range other.locators {
-			if !candidate.isOwn && (slices.Contains(candidate.columns, column) || slices.Contains(candidate.targetColumns, column)) {
-				return false
-			}
-		}
-	}
-	return true
 }

@@ -123,7 +123,7 @@ func (a *analysis) addConflictLookups(table *Table, arbiter *ast.InferClause, in
 	for _, found := range listKeyValues(table, inserted) {
 		switch {
 		case !a.isArbiter(found.key, arbiter):
-		case found.isComputed:
+		case found.isComputed || a.frame != nil:
 			a.conflictRefusal = newComputedValueRefusal(table, found.key)
 		case !found.isUnreadable:
 			a.plan.lookups = append(a.plan.lookups, found.lookupPlan)

@@ -37,6 +37,9 @@ func (a *analysis) visitNodes(tree reflect.Value, visit func(ast.Node) bool) {
 // walk analyzes the subqueries, functions and types in an expression. It must precede getOperand and getCondition,
 // and be called once for each expression.
 func (a *analysis) walk(expression any, visible *scope) {
+	if a.frame != nil {
+		a.expressions = append(a.expressions, scopedExpression{expression, visible})
+	}
 	var typedNodes []ast.Node
 	a.visitNodes(reflect.ValueOf(expression), func(node ast.Node) bool {
 		switch node.(type) {

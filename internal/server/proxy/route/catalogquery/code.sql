@@ -11,6 +11,10 @@ events(event, command) AS (VALUES (1, 'FROM '), (2, 'INSERT INTO '), (3, 'UPDATE
 trees(name, event, command, tree, is_read_only) AS (
   SELECT proname::text, 0, 'FROM ', concat(prosqlbody, proargdefaults), provolatile <> 'v' FROM functions
     WHERE oid >= 16384 AND (prosqlbody IS NOT NULL OR proargdefaults IS NOT NULL)
+  -- A call checks the domains of its parameters and its result.
+  UNION ALL SELECT proname, 0, 'FROM ', ':resulttype ' || type, true
+    FROM functions, unnest(coalesce(proallargtypes, proargtypes::oid[]) || prorettype) type
+    WHERE lanname IN ('sql', 'plpgsql') AND type >= 16384 AND (SELECT typtype = 'd' FROM pg_type WHERE oid = type)
   UNION ALL SELECT proname, 0, 'FROM ', concat_ws(' :funcid ', '', aggtransfn::oid, aggfinalfn::oid, aggcombinefn::oid,
       aggmtransfn::oid, aggminvtransfn::oid, aggmfinalfn::oid), false
     FROM pg_aggregate JOIN functions ON oid = aggfnoid WHERE oid >= 16384

@@ -9,6 +9,10 @@ routines AS (
     || CASE WHEN p.oid < 16384 OR lanname NOT IN ('sql', 'plpgsql') THEN '{}' ELSE jsonb_build_object(
       'ParameterNames', ARRAY(SELECT name FROM unnest(proargnames, proargmodes) parameters(name, mode)
         WHERE (mode IN ('o', 't')) IS NOT TRUE),
+      'ResultNames', CASE WHEN proargmodes OPERATOR(pg_catalog.&&) '{o,t,b}' THEN ARRAY(
+          SELECT coalesce(name, '') FROM unnest(proargnames, proargmodes) parameters(name, mode) WHERE mode IN ('o', 't', 'b'))
+        ELSE ARRAY(SELECT attname::text FROM pg_attribute WHERE attnum > 0 AND NOT attisdropped
+          AND attrelid = (SELECT typrelid FROM pg_type WHERE oid = prorettype) ORDER BY attnum) END,
       'SearchPath', (SELECT substr(setting, 13) FROM unnest(proconfig) setting WHERE setting ^@ 'search_path='),
       'Body', prosrc, 'ID', CASE WHEN prosqlbody IS NOT NULL THEN concat_ws(' ', 'code', p.tableoid, p.oid, p.xmin) END,
       'Definer', CASE WHEN prosecdef THEN pg_get_userbyid(proowner) END, 'IsProcedural', lanname = 'plpgsql') END AS fields
