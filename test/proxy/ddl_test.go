@@ -92,6 +92,7 @@ func TestDDLChangesEveryWriteSideOrNone(t *testing.T) {
 		for _, change := range [][2]string{
 			{"GRANT SELECT ON ALL TABLES IN SCHEMA public TO reader", "DO $$ BEGIN REVOKE SELECT ON shipments FROM reader; END $$"},
 			{"SELECT grant_read()", "DROP OWNED BY reader"},
+			{"GRANT SELECT ON shipments TO reader", "REVOKE ALL ON ALL TABLES IN SCHEMA public FROM reader"},
 		} {
 			client.run(change[0], readAsReader+" => 4", change[1], readAsReader+" => 42501")
 		}

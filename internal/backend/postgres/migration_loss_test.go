@@ -80,14 +80,26 @@ func TestShardFromWithinAMigrationRefusesWritesUntilTheOperatorConfirmsIt(t *tes
 }
 
 func TestShardThatRestartsDuringAMigrationTakesWrites(t *testing.T) {
-	s, cluster := newMigratableSplit(t, shipmentsSetup)
-	s.handOff(true)
-	requireNoError(t, s.runStep(func() error {
-		_, err := cluster.NewMigrator().AlterSource(s.ctx, s.schema.GetLatest(), "ALTER TABLE shipments ALTER note SET DEFAULT 'new'", acceptStep)
-		return err
-	}))
-	s.restoreShardWithoutIndex("")
-	s.exec(s.shards[0], buildRowUpdate(findShardKey(0, 1), "reopened"))
+	t.Parallel()
+	for clause, isPaused := range map[string]bool{"ALTER note SET DEFAULT 'new'": false, "ADD CHECK (note <> '')": true} {
+		t.Run(clause, func(t *testing.T) {
+			s, cluster := newMigratableSplit(t, shipmentsSetup)
+			s.handOff(true)
+			requireNoError(t, s.runStep(func() error {
+				_, err := cluster.NewMigrator().AlterSource(s.ctx, s.schema.GetLatest(), "ALTER TABLE shipments "+clause, acceptStep)
+				return err
+			}))
+			update, setExpiry := buildRowUpdate(findShardKey(0, 1), "reopened"), "UPDATE "+s.getShardMetadata()+".write_pause SET expires_at = "
+			s.exec(s.shards[0], setExpiry+"'infinity'")
+			s.restoreShardWithoutIndex("")
+			if isPaused {
+				// The pause outlasts the restart, and is all that keeps the shard from taking writes.
+				s.assertSQLState(s.shards[0], update, pgroute.CodeFenced)
+				s.exec(s.shards[0], setExpiry+"now()")
+			}
+			s.exec(s.shards[0], update)
+		})
+	}
 }
 
 func TestShardThatIsRestoredDuringAMigrationRefusesWrites(t *testing.T) {
