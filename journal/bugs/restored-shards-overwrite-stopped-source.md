@@ -11,5 +11,8 @@
 - **Tests:** `TestShardsRestoredBesideAStoppedSourceDoNotOverwriteIt`, `TestSourceOfASecondSplitDoesNotJoinARestoredShard`,
   `TestRestoredShardsStayClosedUntilTheOperatorConfirmsThem`.
 - **Cost:** One query per shard every 2 s, and one per join.
-- **Limit:** The restored shards serve until the source answers, because no reachable store knows of the abort. Their
-  writes of that time stay in the shards until the operator chooses.
+- **Second fix:** The shards still served until the source answered. But the index has seen the rollback that precedes such an
+  abort, so the witness now also asks it, and confirms no shard whose epoch is below the index's. That adds up to 1 s to a
+  confirmation without the source. `TestIndexKeepsAShardClosedThatWasRestoredWithTheController` shows it.
+- **Limit:** If the index is down or restored too, no reachable store knows of the abort. The shards' writes of that time
+  stay in them until the operator chooses.

@@ -53,6 +53,13 @@ func (s *Source) SetEpochRecord(record recovery.EpochRecord) {
 	}
 }
 
+// SetIndexSinks gives the shards' witnesses the partitions of the index. Call it before any other method.
+func (s *Source) SetIndexSinks(sinks []change.Sink) {
+	for _, shardWitness := range s.shardWitnesses {
+		shardWitness.IndexSinks = sinks
+	}
+}
+
 // SetStoreRecords is SetEpochRecord for the records of the stores' databases and sequences.
 func (s *Source) SetStoreRecords(records recovery.StoreRecords) {
 	s.confirmer.Witness.Stores = records

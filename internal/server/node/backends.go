@@ -14,21 +14,24 @@ func (n *node) startBackends() error {
 	if !n.self.HasRole(config.RoleSplitter) {
 		return nil
 	}
-	router := n.controller.Router()
-	partitions := make([]change.Sink, n.cluster.SearchPartitions)
-	for partition := range partitions {
-		partitions[partition] = search.NewRemote(router, partition, n.schema)
-	}
 	total, shards := n.connectRowStores()
 	if n.cluster.PostgreSQL != nil {
 		total, shards = n.postgres.Total, n.postgres.ListShardStores()
 	}
-	if n.openSearch != nil {
-		partitions = n.openSearch.ListSinks()
-	}
-	topology := change.NewTopology(total, shards, partitions)
+	topology := change.NewTopology(total, shards, n.listIndexSinks())
 	n.startSplitter(topology, n.attachOpenSearch(n.attachPostgreSQL(topology)))
 	return nil
+}
+
+func (n *node) listIndexSinks() []change.Sink {
+	if n.openSearch != nil {
+		return n.openSearch.ListSinks()
+	}
+	partitions := make([]change.Sink, n.cluster.SearchPartitions)
+	for partition := range partitions {
+		partitions[partition] = search.NewRemote(n.controller.Router(), partition, n.schema)
+	}
+	return partitions
 }
 
 func (n *node) startSplitter(topology *change.Topology, hooks splitter.Hooks) {

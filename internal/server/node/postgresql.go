@@ -46,6 +46,7 @@ func (n *node) startPostgreSQL() (err error) {
 	}
 	if n.postgres.Total != nil {
 		n.postgres.Total.SetEpochRecord(n.controller)
+		n.postgres.Total.SetIndexSinks(n.listIndexSinks())
 		n.postgres.Total.SetStoreRecords(n.controller)
 		n.postgres.Total.SetSplitReader(readSplit)
 	}

@@ -142,21 +142,18 @@ func (o *OwnershipConfirmer) closeIfHandoffIsLost(ctx context.Context, own, peer
 
 // readSinkProgress returns the highest epoch of each shard and the highest cursor in each log, over the sinks without a log.
 func readSinkProgress(ctx context.Context, topology *change.Topology) (epochs map[int]uint32, cursors map[change.LogID]uint64) {
-	states := make([]*change.State, len(topology.Targets))
-	var reads sync.WaitGroup
-	for i, target := range topology.Targets {
+	var sinks []change.Sink
+	for _, target := range topology.Targets {
 		if target.Log == change.NoLog {
-			reads.Go(func() {
-				// A stopped sink has the history of an aborted split, and the tables may be in another cluster's by now.
-				if state, err := target.Sink.GetState(ctx); err == nil && state.GetLifecycle().Mode != change.ModeStopped {
-					states[i] = state
-				}
-			})
+			sinks = append(sinks, target.Sink)
 		}
 	}
-	reads.Wait()
 	epochs, cursors = map[int]uint32{}, map[change.LogID]uint64{}
-	for _, state := range slices.DeleteFunc(states, func(state *change.State) bool { return state == nil }) {
+	for _, state := range readStates(ctx, sinks) {
+		// A stopped sink has the history of an aborted split, and the tables may be in another cluster's by now.
+		if state.GetLifecycle().Mode == change.ModeStopped {
+			continue
+		}
 		for _, shard := range state.Shards {
 			epochs[shard.Shard] = max(epochs[shard.Shard], shard.Epoch)
 		}
@@ -165,4 +162,19 @@ func readSinkProgress(ctx context.Context, topology *change.Topology) (epochs ma
 		}
 	}
 	return epochs, cursors
+}
+
+// readStates returns the states of those of sinks that answer.
+func readStates(ctx context.Context, sinks []change.Sink) []*change.State {
+	states := make([]*change.State, len(sinks))
+	var reads sync.WaitGroup
+	for i, sink := range sinks {
+		reads.Go(func() {
+			if state, err := sink.GetState(ctx); err == nil {
+				states[i] = state
+			}
+		})
+	}
+	reads.Wait()
+	return slices.DeleteFunc(states, func(state *change.State) bool { return state == nil })
 }

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -31,6 +32,8 @@ type StoreRecords interface {
 type Witness struct {
 	Record EpochRecord
 	Stores StoreRecords
+	// IndexSinks is empty in the total table.
+	IndexSinks []change.Sink
 	// ReadSplit is nil in a shard.
 	ReadSplit func(context.Context) (*lifecycle.Split, error)
 }
@@ -119,5 +122,17 @@ func (w Witness) confirmsOwner(ctx context.Context, log change.LogID, own *shard
 		return false
 	}
 	epochs, _ := w.readEpochs(ctx) // After an error every epoch is unknown.
-	return epochs[own.Shard] == own.Epoch || !own.hasFence && (epochs[own.Shard] < own.Epoch || w.hasNoSplit(ctx))
+	isRecorded := epochs[own.Shard] == own.Epoch || !own.hasFence && (epochs[own.Shard] < own.Epoch || w.hasNoSplit(ctx))
+	return isRecorded && !w.hasLaterEpochInIndex(ctx, own)
+}
+
+// hasLaterEpochInIndex reports whether the index has seen a handoff that the store and the record have both lost. An abort
+// leaves the index its epochs. A partition that does not answer is left out, because no write side may depend on the index.
+func (w Witness) hasLaterEpochInIndex(ctx context.Context, own *shardHistory) bool {
+	ctx, cancel := context.WithTimeout(ctx, meta.PeerTimeout/2)
+	defer cancel()
+	return slices.ContainsFunc(readStates(ctx, w.IndexSinks), func(state *change.State) bool {
+		shard := state.FindShard(own.Shard)
+		return shard != nil && shard.Epoch > own.Epoch
+	})
 }

@@ -52,15 +52,18 @@ func (in *StoreInstaller) readShardHistories(ctx context.Context) (priorHistory,
 				return nil
 			}
 			history, isAborted := &histories[0], false
-			if history.HasHadHandoff() {
+			if history.Epoch > change.InitialEpoch {
 				isAborted, err = in.witness.IsAborted(ctx, history)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			prior.sinkCursor = max(prior.sinkCursor, history.Cursor)
-			if !history.HasHadHandoff() {
-				prior.inheritedEpochs[shard] = history.Epoch
-			} else if err == nil && !isAborted {
+			switch {
+			case isAborted:
+			case !history.HasHadHandoff():
+				// The total table is the write side whether or not that split was aborted.
+				prior.inheritedEpochs[shard], err = history.Epoch, nil
+			case err == nil:
 				prior.hasHandoff = true
 			}
 			return err
