@@ -32,6 +32,10 @@ func TestRestoredSourceStaysTheWriteSideOfASecondSplit(t *testing.T) {
 			s.waitUntil(func() error { _, err := s.putNote(s.ctx, 3, "row API"); return err })
 		},
 		"first split before its cutover": func(s *twoServerSplit) { s.start().stopStreams() },
+		"first split after its cutover": func(s *twoServerSplit) {
+			s.start().handOff(true)
+			s.stopStreams()
+		},
 		"first split after its rollback": func(s *twoServerSplit) {
 			s.start().handOff(true)
 			s.handOff(false)
@@ -45,6 +49,8 @@ func TestRestoredSourceStaysTheWriteSideOfASecondSplit(t *testing.T) {
 			beforeBackup(s)
 			s.createBackup(s.sourceServer)
 			if s.stopStreams != nil {
+				s.startStreams()
+				s.handOff(false)
 				s.abort()
 			}
 			s.exec(s.source, "INSERT INTO shipments VALUES (1001, $1, 'copied')", findShardKey(0, 0))
@@ -57,7 +63,8 @@ func TestRestoredSourceStaysTheWriteSideOfASecondSplit(t *testing.T) {
 
 			s.startOldCopy(s.sourceServer)
 			s.replaceStores().startStreams()
-			s.waitForSQLState(s.source, buildRowUpdate(1, "after restore"), "")
+			// A source from the cutover answers as a sink until it is confirmed.
+			s.waitUntil(func() error { _, err := s.source.Exec(s.ctx, buildRowUpdate(1, "after restore")); return err })
 			s.waitForQuery(s.source, "SELECT count(*) FROM pg_namespace WHERE nspname = '"+s.getMetadata()+"'", "1")
 			s.waitForQuery(s.source, "SELECT min(epoch) > 1 FROM "+s.getMetadata()+".ownership", "true")
 			s.split.assertConverged()

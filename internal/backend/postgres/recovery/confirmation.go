@@ -75,7 +75,7 @@ type confirmation struct {
 	adoptedEpoch uint32
 	// predatesSplit means that the total table lacks all of the log that the peer has followed.
 	predatesSplit bool
-	// inheritedEpoch, unless 0, is the first epoch of the peer's split, in which the total table stays the owner.
+	// inheritedEpoch, unless 0, is the first epoch of the peer's split, in which the total table is the owner.
 	inheritedEpoch uint32
 	// isUncompared means that the peer did not answer, and the witness has confirmed the store.
 	isUncompared bool
@@ -176,7 +176,7 @@ func (o *OwnershipConfirmer) reconcileWithPeer(ctx context.Context, c *confirmat
 		return o.changePeer(ctx, peer, func(state *change.State, shard *change.ShardState) { forgetLog(state, shard, log) })
 	case peer.Epoch <= own.Epoch:
 		return nil
-	case isOwner && log == change.TotalLog && !peer.HasHadHandoff():
+	case log == change.TotalLog && !peer.HasHadHandoff() && (isOwner || c.predatesSplit && own.IsComplete()):
 		// The table is from before the split's start, and no command has moved its write side since.
 		c.hasLostCommits, c.predatesSplit, c.inheritedEpoch = true, true, peer.Epoch
 		return nil

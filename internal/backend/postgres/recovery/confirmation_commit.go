@@ -33,6 +33,8 @@ func (o *OwnershipConfirmer) commitConfirmations(
 			}
 			if c.inheritedEpoch != 0 {
 				t.Batch.Queue(s.Expand(meta.DrainWriters), []int{shard.Shard})
+				// The table may have been a sink in the earlier split. The peer has the later version of a held row.
+				t.Batch.Queue(s.Expand("DELETE FROM {meta}.held_row WHERE shard = $1"), shard.Shard)
 				shard.Epoch, shard.Fence = c.inheritedEpoch, 0
 			}
 			if s.Options.Log == change.TotalLog && c.own.firstEpoch < c.peer.firstEpoch {

@@ -2,9 +2,10 @@
 -- dropped one. The script is idempotent.
 
 -- Changes when a dump is restored, in place or in another database.
-CREATE OR REPLACE FUNCTION {meta}.get_catalog_id() RETURNS text LANGUAGE sql STABLE
-  RETURN (SELECT format('%s/%s/%s', system_identifier, oid, '{meta}.probe'::regclass::oid) FROM pg_control_system(), pg_database
-    WHERE datname = current_database());
+CREATE OR REPLACE FUNCTION {meta}.get_catalog_id() RETURNS text LANGUAGE sql STABLE AS $body$
+  SELECT format('%s/%s/%s', system_identifier, oid, '{meta}.probe'::regclass::oid) FROM pg_control_system(), pg_database
+  WHERE datname = current_database()
+$body$;
 
 -- The catalog to which the OIDs and column numbers of the metadata belong.
 CREATE TABLE IF NOT EXISTS {meta}.accepted_catalog (is_singleton boolean PRIMARY KEY DEFAULT true, id text NOT NULL);

@@ -1,3 +1,5 @@
+-- An earlier dump that is restored in place leaves the table of the later history.
+DROP TABLE IF EXISTS {meta}.accepted_catalog;
 -- A restored dump has left the values of columns that it renumbered. The next added column must not get one.
 DO $body$ BEGIN
   IF to_regclass('{meta}.missing_value') IS NOT NULL THEN
