@@ -9,3 +9,5 @@
 - **Rejected:** Names in place of numbers in the script's properties. Role OIDs change too, and so can the text of an expression that is parsed again.
 - **Cost:** A script that was partly reverted before the dump does not run again until its text changes.
 - **Tests:** `TestMigrationRecordsSurviveADump`, `TestEnumShardKeyIsComparedByItsLabelsAfterADump`.
+- **Found after the fix,** by a model that read it: the previous release's dump, restored in place, keeps the new tables and lacks their
+  migrations' records, so those failed for good. They now drop their tables first: `TestMigrationsRunAgainAfterAnEarlierDumpIsRestoredInPlace`.

@@ -11,3 +11,7 @@
   could be below the restored head. A row that the copy brought also has no version, and is now saved if the copy began at a lost position.
 - **Cost:** `start` installs the source before the shards. After a loss, a repair can also save a row that the source has changed since.
 - **Tests:** `TestRestoredSourceStaysTheWriteSideOfASecondSplit`, `TestSecondSplitGetsTheCutoverRulesOnlyAtItsCutover`.
+- **Found after the fix,** by a model that read it: a backup from the earlier split's cutover still cut the later one over. Such a source now
+  becomes the write side too, if it was complete.
+- **Search:** Seeded histories of handoffs, `abort`, `start` and restores of independent backups checked that no row was lost unsaved and that only
+  a command cut over. Two stopped at a refused cutover, because a restored source had an earlier split's sequence limit. The refusal names the fix.

@@ -42,3 +42,13 @@ func TestEnumShardKeyIsComparedByItsLabelsAfterADump(t *testing.T) {
 	restoreDump("south", "renamed before the dump")
 	s.assertSQLState(s.source, resume, "P0001")
 }
+
+func TestMigrationsRunAgainAfterAnEarlierDumpIsRestoredInPlace(t *testing.T) {
+	s := newShipmentsSplit(t)
+	s.waitUntil(func() error { return s.total.Prepare(s.ctx, nil) })
+	s.total.Close()
+	// pg_restore --clean drops only the objects of the dump, and brings back its list of scripts.
+	s.exec(s.source, "DELETE FROM "+s.getMetadata()+".applied_script WHERE name >= 'migrations/090'")
+	_, err := s.replaceStores().total.PollState(s.ctx)
+	requireNoError(t, err)
+}
