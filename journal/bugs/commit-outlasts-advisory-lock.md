@@ -26,5 +26,5 @@ The lock could still end between that round trip and the shard's commit record, 
 - **Cost:** A shared read of `pg_locks` on the source after each change of a session's locks, and a round trip to each database
   that it then uses. One more round trip to the shard per commit.
 - **Test:** `go test ./test/proxy -run DifferentSides/next_holder`.
-- **Not fixed:** A writer of over 500 explicit unique values locks their table instead. It and a writer of few values hold
-  different keys, so neither waits for the other's commit after that one's proxy was killed.
+- **Found on the way:** A writer of over 500 explicit unique values locks their table instead, so it shared no key with a writer of
+  few. That one now counts its table's lock as shared.

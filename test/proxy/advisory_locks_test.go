@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"time"
@@ -105,12 +106,13 @@ func (c *freightCluster) testLostAdvisoryLocks(other, _ sqlClient) {
 
 // startBlockedCommit leaves a COMMIT under an advisory lock waiting on a shard, for a row lock of blocker's transaction.
 // The returned client is on that shard's server.
-func (c *freightCluster) startBlockedCommit(holder, blocker sqlClient) (shards sqlClient, result <-chan string) {
+func (c *freightCluster) startBlockedCommit(holder, blocker sqlClient, steps ...string) (shards sqlClient, result <-chan string) {
 	shards = c.connectClient(blocker, c.shards.GetURL("postgres"))
 	c.connectClient(blocker, c.source.GetURL("source")).waitUntil(hasNoAdvisoryLock)
 	blocker.run("BEGIN", "SELECT FROM shipments WHERE id = {a} AND account_id = {a} FOR UPDATE")
 	holder.run("BEGIN", "SET CONSTRAINTS ALL DEFERRED", "SELECT pg_advisory_xact_lock(4)",
 		"INSERT INTO events (shipment_id, account_id, amount) VALUES ({a}, {a}, 777)")
+	holder.run(steps...)
 	result = holder.runInBackground("COMMIT", false)
 	shards.waitUntil(hasLockWaiter)
 	return shards, result
@@ -126,8 +128,13 @@ func (c *freightCluster) testLostLockDuringCommit(holder, other sqlClient) {
 	other.run("COMMIT", countLockedEvents+" => 0")
 }
 
+// The holder also has the lock of a bulk writer, whose key differs from that of any one of its values.
 func (c *freightCluster) testLostLockOfPausedProxy(holder, other sqlClient) {
-	_, result := c.startBlockedCommit(holder, other)
+	var rows []string
+	for id := 3000; id < 3600; id++ {
+		rows = append(rows, fmt.Sprintf("(%d, {a})", id))
+	}
+	_, result := c.startBlockedCommit(holder, other, "INSERT INTO shipments (id, account_id) VALUES "+strings.Join(rows, ", "))
 	nodes, proxyName := c.openNodes(), c.settings.ListNodes(config.RoleProxy)[0].Name
 	if err := nodes.SignalNode(proxyName, syscall.SIGSTOP); err != nil {
 		other.Fatal(err)
@@ -145,11 +152,15 @@ func (c *freightCluster) testLostLockOfPausedProxy(holder, other sqlClient) {
 		next.run("BEGIN", "SELECT pg_try_advisory_xact_lock_shared(4) => t")
 	}
 	keyedCount, totalCount := keyed.start(countLockedEvents), total.start("SELECT count(*) FROM events WHERE amount = 777")
+	writer := c.connectClient(other, c.proxyURL)
+	insert := writer.start("INSERT INTO shipments (id, account_id) VALUES (3100, {b})")
 	other.run("COMMIT")
+	writer.requireResult(insert, "23505")
 	keyed.requireResult(keyedCount, "1")
 	total.requireResult(totalCount, "1")
 	keyed.run("COMMIT")
-	total.run("COMMIT", "DELETE FROM events WHERE account_id = {a} AND amount = 777")
+	total.run("COMMIT", "DELETE FROM events WHERE account_id = {a} AND amount = 777",
+		"DELETE FROM shipments WHERE account_id = {a} AND id BETWEEN 3000 AND 3599")
 }
 
 func testWritesUnderAdvisoryLocks(holder, other sqlClient) {

@@ -27,6 +27,8 @@ const commitSchema = `INSERT INTO notes VALUES (1, 0);
 	CREATE FUNCTION count_note(note int8) RETURNS void LANGUAGE sql AS 'UPDATE notes SET amount = amount + 1 WHERE id = note';
 	CREATE FUNCTION read_locked(account int8) RETURNS int8 LANGUAGE plpgsql AS $$ BEGIN
 		PERFORM pg_advisory_xact_lock(account); RETURN (SELECT balance FROM accounts WHERE id = account); END $$;
+	CREATE FUNCTION read_after(command text, account int8) RETURNS int8 LANGUAGE plpgsql AS $$ BEGIN
+		EXECUTE command; RETURN (SELECT balance FROM accounts WHERE id = account); END $$;
 	CREATE SEQUENCE fence_errors;
 	CREATE PROCEDURE add_twice(account int8, meets_fence bool) LANGUAGE plpgsql AS $$ BEGIN
 		UPDATE accounts SET balance = balance + 1 WHERE id = account; COMMIT;

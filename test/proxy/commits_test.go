@@ -106,6 +106,12 @@ var comparedScripts = map[string][]messages{
 		"DECLARE held CURSOR WITH HOLD FOR SELECT 1 / id FROM notes", "COMMIT"),
 	"a transaction id is no write": encodeQueries("BEGIN", "SELECT count(nextval('tickets')) FROM generate_series(1, 40)",
 		addToBalance, "SELECT txid_current() > 0", "COMMIT"),
+	"a Parse beside a transaction id is no write": {
+		encodeQuery("BEGIN; SELECT txid_current() > 0"),
+		{&pgproto3.Parse{Name: "add", Query: accountReplacer.Replace(addToBalance)}, &pgproto3.Sync{}},
+		append(messages{&pgproto3.Bind{PreparedStatement: "add"}}, encodeExecute("", 0)...),
+		encodeQuery("SELECT count(*) FROM notes"), encodeQuery("COMMIT"),
+	},
 	"a ROLLBACK TO unbinds the transaction": encodeQueries("BEGIN", "SELECT FROM pg_advisory_xact_lock(1)", "SAVEPOINT point",
 		"UPDATE notes SET amount = 3", "ROLLBACK TO point", "SELECT count(*) FROM notes", addToBalance, "COMMIT"),
 	"a lock of no row follows a ROLLBACK TO": encodeQueries("BEGIN", "SAVEPOINT point", addToBalance, "ROLLBACK TO point", readBalance,
@@ -181,6 +187,35 @@ func TestCommitsApplyEveryEffectOnce(t *testing.T) {
 			reader.run(beginRead, "SELECT 1")
 			writer.run(addToBalance)
 			reader.run(read+" => "+expected, "COMMIT")
+		}
+	})
+	// Once these read the old balance, remove the known issue.
+	runCase("known bug: a shard's snapshot starts after set_config, or under SET ROLE", func(reader, writer sqlClient) {
+		for _, steps := range [][]string{
+			{beginRead, "SELECT set_config('app.label', 'first', true)"}, {"SET ROLE application", beginRead, "SELECT 1"},
+		} {
+			reader.run(steps...)
+			later := writer.query(addToBalance + " RETURNING balance")
+			reader.run(readBalance+" => "+later, "COMMIT")
+		}
+	})
+	runCase("the cursors of several sides are not listed", func(client, _ sqlClient) {
+		client.run("BEGIN", declareOnA, "DECLARE other CURSOR FOR TABLE notes", "SELECT name FROM pg_cursors => TS005")
+	})
+	runCase("a COMMIT that was bound on another side is refused", func(client, _ sqlClient) {
+		session, balance := c.openSessionFor(client.T), client.query(readBalance)
+		for _, sent := range []messages{encodeQuery("BEGIN"), encodeBind("early", "COMMIT"), encodeQuery(addToBalance)} {
+			session.send(session.proxied, nil, sent)
+		}
+		if replies := session.send(session.proxied, nil, encodeExecute("early", 0)); !strings.Contains(replies, "ERROR TS005") {
+			client.Fatalf("the replies are %q, expected TS005", replies)
+		}
+		client.run(readBalance + " => " + balance)
+	})
+	runCase("a commit that fails on its second side is not acknowledged", func(client, _ sqlClient) {
+		client.run("BEGIN", "DECLARE held CURSOR WITH HOLD FOR SELECT 1 / id FROM notes", addToBalance)
+		if err := client.PgConn().Exec(client.Context(), "COMMIT").Close(); err == nil || !strings.Contains(err.Error(), "08007") {
+			client.Fatalf("the COMMIT returned %v, expected 08007", err)
 		}
 	})
 	runCase("an exported snapshot outlasts a keyed read, and binds its importer", func(exporter, importer sqlClient) {
@@ -283,7 +318,10 @@ func (c *freightCluster) testReadAfterLock(holder, reader sqlClient) {
 	source := c.connectClient(holder, c.source.GetURL("source"))
 	for _, read := range []string{
 		"SELECT pg_advisory_xact_lock({a}); SELECT balance FROM balances WHERE id = {a}", "SELECT read_locked({a})",
+		"SELECT read_after('SELECT pg_' || 'advisory_xact_lock({a})', {a})",
 	} {
+		// The announcement of the last read outlasts it.
+		source.waitUntil("SELECT NOT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND classid = 1953722476)")
 		holder.run("BEGIN", "SELECT pg_advisory_xact_lock({a})")
 		result := reader.start(read)
 		source.waitUntil(hasLockWaiter)

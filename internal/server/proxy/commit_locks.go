@@ -51,9 +51,9 @@ func (s *session) readLockKeys() (source.LockKeys, error) {
 		return locks.keys, nil
 	}
 	var keys source.LockKeys
-	processID := holder.getBackend().ProcessID
+	processID, tableKeys := holder.getBackend().ProcessID, s.routing.transaction.valueTableKeys
 	err := s.querySource(func() (err error) {
-		keys, err = s.proxy.source.ReadLockKeys(processID)
+		keys, err = s.proxy.source.ReadLockKeys(processID, tableKeys)
 		return err
 	})
 	*locks = heldLocks{isKnown: err == nil, keys: keys}

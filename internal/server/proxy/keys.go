@@ -75,6 +75,7 @@ func (s *session) describeParameters(found *subject) (string, error) {
 	}
 	server := s.server
 	routing.attempt.state, server.part.hasRun = attemptOpen, true
+	routing.transaction.recordDescription(found.plan)
 	entry := server.addStatement(key, forRouting)
 	server.output = pgwire.AppendParse(server.output, entry.name, key.text, key.parameterTypes)
 	server.expect(request{messageType: pgwire.Parse, origin: forRouting, prepared: entry})

@@ -17,8 +17,8 @@ import (
 
 // isLockingRead reports whether a statement needs the announcement.
 func (s *session) isLockingRead(found *subject) bool {
-	return found.plan.Has(route.UsesAdvisoryLock) && found.plan.Has(route.ReadsShard) && !s.hasSnapshotIsolation() &&
-		s.runsRoutine(found)
+	return found.plan.Has(route.UsesAdvisoryLock|route.RunsUnknownCode) && found.plan.Has(route.ReadsShard) &&
+		!s.hasSnapshotIsolation() && s.runsRoutine(found)
 }
 
 func (s *session) runLockingRead(found *subject) error {

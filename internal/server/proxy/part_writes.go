@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"slices"
+
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 )
@@ -9,12 +11,15 @@ import (
 // server confirms that it has no write or row lock. So a wrong prediction gives an error, and never loses a write.
 
 // A transaction id alone proves no write: nextval and txid_current assign one too, and it outlasts a ROLLBACK TO. A
-// write or row lock also holds a lock on its table, which a ROLLBACK TO releases.
+// write or row lock also holds a lock on its table, which a ROLLBACK TO releases. A Parse takes that lock too, so the
+// tables $2 of the schema $1 do not count.
 const (
 	hasTransactionID = "pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"
 	hasWriteLock     = `EXISTS (SELECT FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid()
 		AND locktype IN ('relation', 'object') AND mode NOT IN ('AccessShareLock', 'SIReadLock') AND (mode <> 'RowExclusiveLock'
-			OR NOT EXISTS (SELECT FROM pg_catalog.pg_sequence WHERE seqrelid = relation)))`
+			OR NOT EXISTS (SELECT FROM pg_catalog.pg_sequence WHERE seqrelid = relation))
+		AND NOT EXISTS (SELECT FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+			WHERE c.oid = relation AND nspname = $1::pg_catalog.name AND relname = ANY ($2::pg_catalog.name[])))`
 	// hasWrittenQuery returns no row without a transaction id. requireNoWriteQuery fails after a write.
 	hasWrittenQuery     = "SELECT " + hasWriteLock + " WHERE " + hasTransactionID
 	requireNoWriteQuery = "SELECT 1 / (NOT " + hasWriteLock + ")::pg_catalog.int4 WHERE " + hasTransactionID
@@ -25,13 +30,31 @@ var errLostWrite = &route.Refusal{
 	Fix:    "Run that statement in a transaction of its own.",
 }
 
+// recordDescription follows a Parse or a Describe on the source of a statement that may then run on a shard.
+func (t *transaction) recordDescription(plan *route.Plan) {
+	for _, table := range plan.Tables {
+		if plan.Has(changesShard) && table.ShardKey != "" && !slices.Contains(t.describedTables, table.Name) {
+			t.describedTables = append(t.describedTables, table.Name)
+		}
+	}
+}
+
+// listIgnoredTables returns the parameters of hasWriteLock on target.
+func (s *session) listIgnoredTables(target *side) []string {
+	var names []string
+	if target.isSource() {
+		names = s.routing.transaction.describedTables
+	}
+	return []string{target.schema, route.FormatArray(names)}
+}
+
 // determineBinding asks the undetermined side whether the transaction has written or locked rows there.
 func (s *session) determineBinding() error { return s.verifyPart(s.routing.transaction.undetermined) }
 
 // verifyPart binds the transaction to target if it has written there.
 func (s *session) verifyPart(target *side) error {
 	transaction := &s.routing.transaction
-	values, err := s.runQuery(destination{side: target}, hasWrittenQuery)
+	values, err := s.runQuery(destination{side: target}, hasWrittenQuery, s.listIgnoredTables(target)...)
 	switch {
 	case err != nil:
 		return err
@@ -81,7 +104,7 @@ func (s *session) sendWriteCheck() (isSent bool) {
 		return false
 	}
 	s.routing.attempt.ownFailure = nil
-	server.sendQuery(forRouting, requireNoWriteQuery)
+	server.sendQuery(forRouting, requireNoWriteQuery, s.listIgnoredTables(server.side)...)
 	return true
 }
 

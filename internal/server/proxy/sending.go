@@ -200,6 +200,9 @@ func (s *session) recordStatement(found *subject, chosen destination) {
 	if plan.Has(route.WritesShard) || found.text != nil && found.text.Flags&sqltext.MayWrite != 0 {
 		routing.lastWriteSide = chosen.side
 	}
+	if plan == tablelessPlan && found.query != nil && chosen.side.isSource() {
+		transaction.recordDescription(found.statement.Plan)
+	}
 	s.recordPortal(found, chosen.side)
 	if plan.Has(route.DeclaresCursor) {
 		if transaction.cursors == nil {

@@ -56,6 +56,8 @@ type transaction struct {
 	hasWrittenReference bool
 	// hasUndoneWrites means that a part may have a transaction id from before a ROLLBACK TO.
 	hasUndoneWrites bool
+	// describedTables has the co-located tables that a Parse may have locked on the source as if for a write.
+	describedTables []string
 	// lostWrite is the error of each further statement and of the commit, once a part with a write has been rolled back.
 	lostWrite error
 	// hasEverySnapshot follows takeEverySnapshot. mayHoldAdvisoryLock applies to the client's locks.
@@ -66,6 +68,9 @@ type transaction struct {
 	migration *clientMigration
 	// valueLockCount counts the locks on unique values.
 	valueLockCount int
+	// valueTableKeys has the lock keys of their tables. Those count as shared locks for the commit, so that it excludes
+	// a bulk writer's.
+	valueTableKeys []int64
 	// startTimeSide has the connection that has returned now(), unless that has been left.
 	startTimeSide                            *side
 	hasReturnedStartTime, hasStoredStartTime bool

@@ -108,6 +108,9 @@ func (s *session) lockValues(lookup *route.RowLookup) (tableRights, error) {
 		return tableRights{}, err
 	}
 	server.part.hasState, routing.transaction.valueLockCount = true, lockCount
+	if key := int64(xxh3.HashString(table)); !slices.Contains(routing.transaction.valueTableKeys, key) {
+		routing.transaction.valueTableKeys = append(routing.transaction.valueTableKeys, key)
+	}
 	s.recordAdvisoryLock()
 	values := routing.attempt.values
 	return tableRights{canWrite: values[0] == "t", canRead: values[1] == "t", hasRowSecurity: values[2] == "t"}, nil

@@ -1,9 +1,15 @@
 package source
 
-// advisoryLocksQuery hashes each key, so that it conflicts with no lock that an application takes on a shard.
-const advisoryLocksQuery = `SELECT pid, hashtextextended(concat_ws(' ', classid, objid, objsubid), 0), mode = 'ExclusiveLock'
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+const advisoryLocksQuery = `SELECT pid, classid::int8 << 32 | objid::int8, objsubid = 2, mode = 'ExclusiveLock'
 	FROM pg_locks WHERE locktype = 'advisory' AND granted AND pid IS NOT NULL
-		AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) ORDER BY 2`
+		AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`
 
 const areLocksFreeQuery = `SELECT NOT EXISTS (SELECT FROM unnest($1::int8[]) key WHERE NOT pg_try_advisory_xact_lock(key))
 	AND NOT EXISTS (SELECT FROM unnest($2::int8[]) key WHERE NOT pg_try_advisory_xact_lock_shared(key))`
@@ -15,27 +21,42 @@ type LockKeys struct{ Exclusive, Shared []int64 }
 func (k LockKeys) IsEmpty() bool { return len(k.Exclusive)+len(k.Shared) == 0 }
 
 type advisoryLock struct {
-	ProcessID   uint32
-	Key         int64
-	IsExclusive bool
+	ProcessID uint32
+	Key       int64
+	// HasTwoKeys means that Key stands for a pair of int4.
+	HasTwoKeys, IsExclusive bool
 }
 
 func (s *Source) readAdvisoryLocks() ([]advisoryLock, error) {
 	return queryRows[advisoryLock](s, advisoryLocksQuery)
 }
 
-// ReadLockKeys returns the locks that a backend has at an instant during the call.
-func (s *Source) ReadLockKeys(processID uint32) (keys LockKeys, err error) {
+// hashKey makes a key conflict with no lock that an application takes on a shard.
+func (l advisoryLock) hashKey() int64 {
+	var seed uint64
+	if l.HasTwoKeys {
+		seed = 1
+	}
+	return int64(xxh3.HashSeed(binary.BigEndian.AppendUint64(nil, uint64(l.Key)), seed))
+}
+
+// ReadLockKeys returns the locks that a backend has at an instant during the call, and a shared one for each of sharedKeys.
+func (s *Source) ReadLockKeys(processID uint32, sharedKeys []int64) (keys LockKeys, err error) {
 	locks, err := s.advisoryLockReads.awaitRead()
 	for _, lock := range locks {
 		switch {
 		case lock.ProcessID != processID:
 		case lock.IsExclusive:
-			keys.Exclusive = append(keys.Exclusive, lock.Key)
+			keys.Exclusive = append(keys.Exclusive, lock.hashKey())
 		default:
-			keys.Shared = append(keys.Shared, lock.Key)
+			keys.Shared = append(keys.Shared, lock.hashKey())
 		}
 	}
+	for _, key := range sharedKeys {
+		keys.Shared = append(keys.Shared, advisoryLock{Key: key}.hashKey())
+	}
+	slices.Sort(keys.Exclusive)
+	slices.Sort(keys.Shared)
 	return keys, err
 }
 
