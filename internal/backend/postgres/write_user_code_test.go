@@ -126,14 +126,26 @@ func TestSerializableWriteThatWaitsForALockLeavesTheCommitLockFree(t *testing.T)
 	requireNoError(t, errors.Join(holder.Rollback(s.ctx), <-finished))
 }
 
-func TestTriggersOfPrepareAreNoUserCode(t *testing.T) {
-	s := newOrderSplit(t, `CREATE TABLE orders (id int PRIMARY KEY, account_id int NOT NULL);
+func TestTriggersOfPrepareAndOfATimestampAreNoUserCode(t *testing.T) {
+	s := newOrderSplit(t, `CREATE TABLE orders (id int PRIMARY KEY, account_id int NOT NULL, updated_at timestamptz);
 		CREATE TABLE items (id int PRIMARY KEY, order_id int NOT NULL REFERENCES orders ON DELETE CASCADE)`, "items:")
 	s.addShardKeys()
-	var hasTriggers, hasUserCode bool
 	query := strings.ReplaceAll(rowapi.TriggerStatusQuery, "$1", "'orders'::regclass")
-	requireNoError(t, s.source.QueryRow(s.ctx, query).Scan(&hasTriggers, &hasUserCode, nil))
-	if !hasTriggers || hasUserCode {
-		t.Fatalf("hasTriggers is %t and hasUserCode %t, expected true and false", hasTriggers, hasUserCode)
+	for statements, expected := range map[string]bool{
+		"NEW.updated_at = now();":                                      false,
+		`new."updated_at" := CURRENT_TIMESTAMP ;`:                      false,
+		"NEW.updated_at = now(); DELETE FROM items;":                   true,
+		"NEW.updated_at = (SELECT max(updated_at) FROM orders);":       true,
+		"NEW.updated_at = now() + (SELECT '1s'::interval FROM items);": true,
+	} {
+		s.exec(s.source, `CREATE OR REPLACE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$
+			BEGIN `+statements+`
+			RETURN NEW; END; $$;
+			CREATE OR REPLACE TRIGGER touch BEFORE UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION touch()`)
+		var hasUserCode bool
+		requireNoError(t, s.source.QueryRow(s.ctx, query).Scan(nil, &hasUserCode, nil))
+		if hasUserCode != expected {
+			t.Errorf("hasUserCode is %t for %q, expected %t", hasUserCode, statements, expected)
+		}
 	}
 }

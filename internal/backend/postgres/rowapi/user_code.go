@@ -22,6 +22,13 @@ import (
 //   - The planner settings of a plain session. See conn.UserSettings.
 //   - No lock_timeout, which an exception handler would catch. cancelLongLockWaits ends a wait instead.
 
+// isTimestampTrigger is a condition on pg_trigger and pg_proc, for a BEFORE row trigger that only assigns the time to
+// columns of its row. That reads no table and takes no lock, so it cannot tell a group from single writes.
+const isTimestampTrigger = `(tgtype & 3 = 3 AND coalesce(tgqual::text, '') !~ 'FUNCEXPR'
+        AND prosrc ~* ('^\s*begin\s+(new\.(\w+|"\w+")\s*:?=\s*'
+          '((now|(clock|statement|transaction)_timestamp)\(\)|current_timestamp|localtimestamp)\s*;\s*)+'
+          'return\s+new\s*;\s*end\s*;?\s*$'))`
+
 // userCodeCondition is true if a write to the table with OID $1 can run the user's code, also in a table that the action
 // of a foreign key changes. The triggers of package prepare are known by their functions' names.
 var userCodeCondition = `(EXISTS (WITH RECURSIVE reached(relid) AS ((` + catalog.TableRelations + `)
@@ -29,7 +36,7 @@ var userCodeCondition = `(EXISTS (WITH RECURSIVE reached(relid) AS ((` + catalog
         SELECT tgconstrrelid FROM pg_trigger WHERE tgrelid = reached.relid AND ` + isForeignKeyAction + `
         UNION ALL SELECT inhrelid FROM pg_inherits WHERE inhparent = reached.relid) next(relid))
     SELECT FROM reached JOIN pg_trigger ON tgrelid = relid WHERE ` + isUserTrigger + ` AND NOT tgisinternal AND tgfoid >= 16384
-      AND (SELECT proname FROM pg_proc WHERE oid = tgfoid) !~ '^tablesplit_')
+      AND (SELECT proname !~ '^tablesplit_' AND NOT ` + isTimestampTrigger + ` FROM pg_proc WHERE oid = tgfoid))
   OR EXISTS (SELECT FROM (SELECT tableoid, oid FROM pg_attrdef WHERE adrelid = $1
       UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE conrelid = $1 AND contype = 'c') expressions(catalog, id)
     JOIN pg_depend ON classid = catalog AND objid = id AND refclassid = 'pg_proc'::regclass JOIN pg_proc p ON p.oid = refobjid
