@@ -15,3 +15,10 @@
   0.1 and 0.3 s. [The design](../ddl-by-effect.md) has the table.
 - **Tests:** `TestMigrationThatDependsOnRowsSeesEveryWrite`, `TestMigrationKeepsTheOrderOfItsEffects`,
   `TestDDLChangesEveryWriteSideOrNone`.
+
+## Review
+
+A model that tried to break the fix found that the pause could stop the whole application: during an index build, after a
+`ROLLBACK TO`, for a block that only filled a temporary table, and for as long as the controller was down. A pause that
+nothing needs now ends after 3 s, and DDL that locks a table is refused without the controller. It also found that a
+shard validated a constraint before it had the migration's own reference rows. Step 4 now waits for those.

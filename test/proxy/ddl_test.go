@@ -200,6 +200,13 @@ func TestDDLChangesEveryWriteSideOrNone(t *testing.T) {
 		c.runCommand("verify")
 		c.runHandoff("cutover", "--relax-constraints", "--accept-unsupported-queries")
 	})
+	runCase("DDL is refused while no migration can begin", func(client, _ sqlClient) {
+		c.stopNodes(config.RoleController)
+		client.run("ALTER TABLE shipments ADD CHECK (weight < 500) NOT VALID => TS002", "UPDATE accounts SET balance = 0 WHERE id = {a} => UPDATE 1")
+		if err := c.openNodes().Start(c.Context()); err != nil {
+			client.Fatal(err)
+		}
+	})
 	runCase("a splitter completes the migration of a proxy that has died", func(client, _ sqlClient) {
 		source := c.connectClient(client, c.source.GetURL("source"))
 		requests := pgroute.GetMetadataSchema("public", "shipments") + ".migration_request"

@@ -137,7 +137,14 @@ func (m proxyMigrator) Migrate(ctx context.Context) error {
 	return err
 }
 
+// AwaitNoCommand also fails without the controller, because no migration could then begin, and end a pause.
 func (m proxyMigrator) AwaitNoCommand(ctx context.Context) error {
+	const electionTimeout = 10 * time.Second
+	requestContext, cancel := context.WithTimeout(ctx, electionTimeout)
+	defer cancel()
+	if _, err := m.node.controller.Describe(requestContext, 0); err != nil {
+		return fmt.Errorf("the controller does not answer: %w", err)
+	}
 	for {
 		state, changed := m.node.controller.GetState()
 		operation := state.GetOperation()

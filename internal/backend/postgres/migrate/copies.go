@@ -190,10 +190,11 @@ func (m Migrator) readMissingValues(ctx context.Context, next *schema.Schema) (v
 
 // synchronizeCopies includes the write sides, unlike a repeated start. A table that is still loading follows by itself.
 func (m Migrator) synchronizeCopies(ctx context.Context) error {
+	var lacksReferenceRows bool
 	if m.cluster.Total != nil {
-		// A new foreign key may need the reference rows of its own migration. Its validation reports any that is missing.
+		// A new constraint may need the reference rows of its own migration.
 		waitContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
-		_ = m.awaitReferences(waitContext)
+		lacksReferenceRows = m.awaitReferences(waitContext) != nil && waitContext.Err() != nil
 		cancel()
 	}
 	var hasFailedWriteSide atomic.Bool
@@ -215,6 +216,9 @@ func (m Migrator) synchronizeCopies(ctx context.Context) error {
 		}
 		return reopenAfterMigration(ctx, store, tabledef.TableDefinition{Store: store}.Synchronize(ctx))
 	})
+	if hasFailedWriteSide.Load() && lacksReferenceRows {
+		return failure.New(failure.Unavailable, "a shard has yet to get the changes of the reference tables: %v", err)
+	}
 	if m.cluster.Total != nil && !hasFailedWriteSide.Load() {
 		err = cmp.Or(m.changeRequests(ctx, finishRequests), err)
 	}
