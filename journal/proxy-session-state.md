@@ -16,7 +16,8 @@ Values that are read in a transaction are replayed as local, because no query sh
 connection that may have changed the session commits, and is probed. The first merge ranked only the last observed change of
 each name. The random sessions failed it within 13 seeds: a later local change hid the order of two earlier ones. The second
 failed in 4 of 120 seeds, when a routine's `RESET` restored the value from before a logged `SET`, and so looked like no
-change. The third passed 100 seeds.
+change. The third failed 1 of 200: after a `RESET` under a later `SET LOCAL`, the server lists the default as a value
+of the session.
 
 The review proposed to ask for `current_schemas` and `to_regclass`. That answer is valid only on the source, while a setting
 can change on a shard, and it is outdated once another session creates a schema. The probe instead reports the role, the

@@ -11,3 +11,7 @@
   stays.
 - **Cost:** Two more round trips after a chained commit that may have changed the session.
 - **Test:** `TestStatementsRunWithTheirSessionsState`, the cases with a chain, and the random sessions.
+
+`DISCARD ALL` commits within its batch too, and the batch's next statement on a shard kept the old role. It now takes the same
+path. A further seed of the random sessions led to that: the new read of the role after DDL preceded a second such command in
+the batch, which then got `25001`.

@@ -11,5 +11,6 @@
   it.
 - **Test:** `TestStatementsRunWithTheirSessionsState`. Its random sessions found two mistakes in the first version of the
   ranks.
-- **Open:** If routines on two sides change one setting in one transaction, and one assigns exactly the value that is in
-  effect or that its connection had, the earlier change can win. No query shows before the commit whether a change is local.
+- **Open:** If code on two sides changes one setting in one transaction, and one side assigns the value that its connection
+  had before, the wrong change can win. No query shows before the commit whether a change is local. The subtest "known bug"
+  shows it.

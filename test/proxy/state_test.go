@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 )
 
 const (
@@ -47,6 +48,13 @@ var stateCases = map[string][]string{
 	"names from a JSON array": {
 		"BEGIN", `SELECT set_config(e->>0, e->>1, true) FROM json_array_elements('[["app.x", "7"], ["role", "tenant"]]') e`,
 		"UPDATE accounts SET balance = current_setting('app.' || 'x')::int WHERE id = {a} RETURNING balance", readA, "ROLLBACK",
+	},
+	"a second side assigns the value in effect": {
+		"BEGIN", "SELECT enter_tenant('{a}', false)", "SELECT enter_tenant('{b}', true)", setAccountOnB, "COMMIT",
+	},
+	"a routine's RESET under a local value": {
+		"BEGIN", "SELECT set_config('TimeZone', 'Etc/GMT+5', false) FROM accounts WHERE id = {a}", "SELECT leave_tenant()",
+		"SET LOCAL TIME ZONE 3", "COMMIT",
 	},
 	"dynamic SQL":                       {"SET ROLE tenant", "SELECT run('SET app.account = {a}')"},
 	"a statement of SQL's PREPARE":      {"SET ROLE tenant", "PREPARE p AS SELECT set_config('app.account', $1, false)", "EXECUTE p('{a}')"},
@@ -107,6 +115,34 @@ func TestStatementsRunWithTheirSessionsState(t *testing.T) {
 		client.run("BEGIN")
 		value := client.query("SELECT set_config('app.id', gen_random_uuid()::text, true)")
 		client.run("SELECT current_setting('app.id') FROM accounts WHERE id = {a} => "+value, "COMMIT")
+	})
+	t.Run("a command that commits within its batch", func(t *testing.T) {
+		session := c.openStateSession(t, "application")
+		session.compareQueries(becomeTenantA)
+		for _, texts := range [][]string{
+			{"DISCARD ALL", readB}, {"DISCARD ALL", "VACUUM notes"},
+			{"CREATE INDEX CONCURRENTLY by_amount ON notes (amount)", "DROP INDEX CONCURRENTLY by_amount"},
+		} {
+			var sent messages
+			for _, text := range texts {
+				sent = append(sent, &pgproto3.Parse{Query: accountReplacer.Replace(text)}, &pgproto3.Bind{}, &pgproto3.Execute{})
+			}
+			session.compareMessages(strings.Join(texts, "; "), append(sent, &pgproto3.Sync{}))
+		}
+	})
+	t.Run("a setting that only a function's owner may set", func(t *testing.T) {
+		for _, address := range []string{c.source.GetURL("source"), c.source.GetURL("unsplit")} {
+			runSQL(t, address, `CREATE FUNCTION skip_triggers() RETURNS void SECURITY DEFINER LANGUAGE plpgsql
+				AS $$ BEGIN SET session_replication_role = replica; END $$`)
+		}
+		c.openStateSession(t, "application").compareQueries("SELECT skip_triggers()",
+			"SELECT current_setting('session_replication_role') FROM accounts WHERE id = {a}", updateB+" => TS005")
+	})
+	// One server returns {b}. The shard's statement assigns the value that is in effect, and that its connection had before
+	// the transaction, so no query shows a change.
+	t.Run("known bug: the earlier of two sides' changes wins", func(t *testing.T) {
+		connect(t, c.proxyURL).run("SET app.account = '{b}'", "BEGIN", "SELECT enter_tenant('{a}', false)",
+			"SELECT enter_tenant('{b}', true)", setAccountOnB, "COMMIT", "SHOW app.account => {a}")
 	})
 	t.Run("the probe fails", func(t *testing.T) {
 		session, owner := c.openStateSession(t, "restricted"), connect(t, c.source.GetURL("source"))

@@ -43,14 +43,19 @@ func (s *session) recordHiddenSettings(found *subject) {
 	if !found.mayHideSettings() {
 		return
 	}
-	flags, server := s.getEffects(found.text, found.arguments).Flags, s.server
+	flags, server, names := s.getEffects(found.text, found.arguments).Flags, s.server, found.text.Names
 	server.part.hasState = server.part.hasState || flags&(sqltext.MayChangeSession|sqltext.SetsUnlistedSetting) != 0
 	if flags&sqltext.SetsUnlistedSetting != 0 {
 		server.unlistedTransactionID = s.routing.transaction.id
 	}
 	switch {
-	case len(found.text.Names) > 0 && found.text.Names[0] == "lock":
+	case len(names) > 0 && names[0] == "lock":
 		// It runs no routine, and takes no snapshot, which a read of the values would.
+	case slices.Equal(names, []string{"discard", "all"}) && !s.routing.transaction.isExplicit:
+		// It commits at once, also within a batch, so readCommittedSettings applies.
+		server.part.hasState, server.changeTransactionID = false, 0
+	case found.text.Flags&sqltext.ChangesCatalog != 0 && slices.Contains(names, "concurrently"):
+		// Another such command can follow in its batch, but not after a query.
 	case flags&sqltext.ChangesSettings != 0 || found.plan.Has(route.CallsSetConfig):
 		s.recordHiddenChange(server, flags&sqltext.MayChangeSession != 0)
 	case flags&sqltext.MayChangeSession != 0 && flags&(sqltext.MayUseTables|sqltext.Deallocates) != 0:

@@ -1,6 +1,10 @@
 package proxy
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
 
 // A transaction can commit on several connections, each of which has run its log and has changes of its own. Their
 // probes arrive in any order, and each contributes only the settings that its connection has changed.
@@ -19,7 +23,9 @@ type settingsMerge struct {
 	// ranks has, by name, the rank of the value in sessionState.settings.
 	ranks         map[string]int
 	observedRanks map[observedChange]int
-	changeCount   int
+	// unchangedRanks is for a value that was in effect before a statement too, which may still have assigned it.
+	unchangedRanks map[observedChange]int
+	changeCount    int
 	// hasHiddenResult means that a connection with hiddenRank has had its probe.
 	hasHiddenResult bool
 }
@@ -34,16 +40,21 @@ type observedChange struct {
 // recordChanges takes the settings of server's transaction before and after a statement that may change the session.
 func (m *settingsMerge) recordChanges(server *serverConnection, before, after []setting) {
 	if m.observedRanks == nil {
-		m.observedRanks = map[observedChange]int{}
+		m.observedRanks, m.unchangedRanks = map[observedChange]int{}, map[observedChange]int{}
 	}
 	m.changeCount++
+	for _, value := range after {
+		if change := (observedChange{server, value.name, value}); m.unchangedRanks[change] == 0 {
+			m.unchangedRanks[change] = hiddenRank + m.changeCount
+		}
+	}
 	for _, name := range listChangedNames(before, after) {
 		m.observedRanks[observedChange{server, name, findSetting(after, name)}] = hiddenRank + m.changeCount
 	}
 }
 
 // apply returns current with the changes of server, whose probe has found reported.
-func (m *settingsMerge) apply(server *serverConnection, current, reported []setting) []setting {
+func (m *settingsMerge) apply(server *serverConnection, owner *identity, current, reported []setting) []setting {
 	if m.hasHiddenResult && !server.hasHiddenChange {
 		return current
 	}
@@ -55,15 +66,24 @@ func (m *settingsMerge) apply(server *serverConnection, current, reported []sett
 		}
 	}
 	m.hasHiddenResult = server.hasHiddenChange
+	findChange := func(name string) observedChange {
+		change := observedChange{server, name, findSetting(reported, name)}
+		// After a RESET under a later SET LOCAL, the server lists the default as a value of the session.
+		if m.observedRanks[change] == 0 && owner.isDefault(change.value) {
+			change.value = setting{}
+		}
+		return change
+	}
 	for change := range m.observedRanks {
-		if change.server == server && change.value == findSetting(reported, change.name) {
+		if change == findChange(change.name) {
 			names = append(names, change.name)
 		}
 	}
 	for _, name := range names {
 		rank := loggedRank
 		if server.hasHiddenChange {
-			rank = max(hiddenRank, m.observedRanks[observedChange{server, name, findSetting(reported, name)}])
+			change := findChange(name)
+			rank = cmp.Or(m.observedRanks[change], m.unchangedRanks[change], hiddenRank)
 		}
 		if rank < m.ranks[name] {
 			continue
@@ -84,7 +104,7 @@ func (m *settingsMerge) apply(server *serverConnection, current, reported []sett
 func (s *session) mergeSettings(server *serverConnection, reported []setting) {
 	state := &s.state
 	reported = s.identity.omitDefaultRole(reported)
-	merged := state.merge.apply(server, state.settings.settings, reported)
+	merged := state.merge.apply(server, s.identity, state.settings.settings, reported)
 	if len(listChangedNames(state.settings.settings, merged)) > 0 {
 		state.settings = newSettingSet(merged)
 		temporaryNames := state.routingSettings.temporaryNames
@@ -98,6 +118,10 @@ func (s *session) mergeSettings(server *serverConnection, reported []setting) {
 	if s.findConnection(func(held *serverConnection) bool { return held.needsProbe }) == nil {
 		state.merge = settingsMerge{}
 	}
+}
+
+func (i *identity) isDefault(value setting) bool {
+	return strings.Contains("\x00"+i.defaults.Value(), "\x00"+strings.ToLower(value.name)+"\x00"+value.value+"\x00")
 }
 
 // omitDefaultRole removes the role if a reset restores it. A change of session_authorization would clear it again.
