@@ -15,3 +15,5 @@
   becomes the write side too, if it was complete.
 - **Search:** Seeded histories of handoffs, `abort`, `start` and restores of independent backups checked that no row was lost unsaved and that only
   a command cut over. Two stopped at a refused cutover, because a restored source had an earlier split's sequence limit. The refusal names the fix.
+  In a third, a sequence reached its maximum, because the two sides took each other's checkpoints for their own. A source's confirmation after a
+  loss now lowers such a limit: `TestSourceFromAnEarlierSplitTakesTheLaterSequenceLimit`.

@@ -150,3 +150,23 @@ func TestAbortKeepsTheSavedWrites(t *testing.T) {
 		s.assertQuery(target, "SELECT to_regnamespace('"+metadata+"_saved')", "")
 	}
 }
+
+func TestSourceFromAnEarlierSplitTakesTheLaterSequenceLimit(t *testing.T) {
+	t.Parallel()
+	s := &twoServerSplit{sourceServer: newPrivateServer(t)}
+	s.split = newSource(t, s.sourceServer, shipmentsSetup+"; ALTER TABLE shipments ADD number bigserial").
+		openStores(requireServer(t, getSharedServer), "shipments", "account_id")
+	s.start().handOff(true)
+	s.handOff(false)
+	s.stopStreams()
+	s.createBackup(s.sourceServer)
+	s.abort()
+	s.installInEpoch(3)
+	s.start().stopStreams()
+	const readLimit = "SELECT seqmax FROM pg_sequence WHERE seqrelid = 'shipments_number_seq'::regclass"
+	expected := s.queryText(s.source, readLimit)
+
+	s.startOldCopy(s.sourceServer)
+	s.waitUntil(func() error { _, err := s.total.PollState(s.ctx); return err })
+	s.assertQuery(s.source, readLimit, expected)
+}

@@ -43,6 +43,12 @@ func (p *sequencePlanner) planSkips(ctx context.Context) ([]*pgx.QueuedQuery, er
 	if !takesBlocks && len(provingPeers) == 0 {
 		return nil, nil
 	}
+	firstShards := p.listPeers(func(c *confirmation) bool { return c.hasLostCommits && c.own.Shard == 0 })
+	if s := p.confirmer.Store; s.Options.Log == change.TotalLog && len(firstShards) > 0 {
+		if err := seqrange.LowerLimitsToShard(ctx, s, firstShards[0]); err != nil {
+			return nil, err
+		}
+	}
 	sequences, err := seqrange.ReadSequences(ctx, p.confirmer.Store)
 	if err != nil {
 		return nil, err
