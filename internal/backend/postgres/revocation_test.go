@@ -88,3 +88,21 @@ func TestRepeatedRevokeEndsAnInheritedSchemaGrant(t *testing.T) {
 		})
 	}
 }
+
+func TestDirectRevokeIsFoundIfItRestoresAnEarlierDefinition(t *testing.T) {
+	const grant, revoke = "GRANT SELECT ON shipments TO pg_monitor", "REVOKE SELECT ON shipments FROM pg_monitor"
+	s, cluster := newMigratableSplit(t, shipmentsSetup+";"+grant+";"+revoke)
+	s.handOff(true)
+	migrator := cluster.NewMigrator()
+	if migrator.HasOutdatedShard(s.ctx) {
+		t.Fatal("HasOutdatedShard is true before any change")
+	}
+	s.runMigration(cluster, grant)
+	s.exec(s.source, revoke)
+	s.waitUntil(func() error {
+		if !migrator.HasOutdatedShard(s.ctx) {
+			return errors.New("HasOutdatedShard is false after the REVOKE")
+		}
+		return nil
+	})
+}

@@ -28,14 +28,22 @@ func (a *alteration) recordRevocations(ctx context.Context) error {
 // source's grants.
 const isChangedGrant = "is_revoked_by_migration = (description = ANY(coalesce($1::text[], '{}')))"
 
-// grantWatch has the digests of the last definition in which no grant had changed.
-type grantWatch struct{ unchangedDigests atomic.Pointer[[2]string] }
+// grantWatch has the digests of the last definition and known_grant between which no grant differed. The definition alone
+// would not do, because a REVOKE can restore an earlier digest.
+type grantWatch struct{ unchangedDigests atomic.Pointer[[3]string] }
+
+const knownGrantsQuery = `SELECT EXISTS (SELECT FROM {meta}.ownership WHERE NOT is_owner),
+	concat(sum(hashtextextended(description, is_revoked_by_migration::int))) FROM {meta}.known_grant`
 
 // hasChangedGrant reports whether a migration is due because of a REVOKE, or of a GRANT that reverses one. While a shard
 // is no write side, its cutover compares the grants. After other DDL on the columns, the operator runs the migration.
 func (m Migrator) hasChangedGrant(ctx context.Context) (hasChanged bool) {
 	source := m.cluster.Total
-	isCutOver, err := meta.QueryCondition(ctx, source, source.Expand("SELECT EXISTS (SELECT FROM {meta}.ownership WHERE NOT is_owner)"))
+	var isCutOver bool
+	var knownDigest string
+	err := m.useSourceMetadata(ctx, func(connection *pgx.Conn) error {
+		return connection.QueryRow(ctx, source.Expand(knownGrantsQuery)).Scan(&isCutOver, &knownDigest)
+	})
 	if err != nil || !isCutOver {
 		return false
 	}
@@ -43,7 +51,7 @@ func (m Migrator) hasChangedGrant(ctx context.Context) (hasChanged bool) {
 	if err != nil {
 		return false
 	}
-	digests := [2]string{current.tableDigest, current.objectDigest}
+	digests := [3]string{current.tableDigest, current.objectDigest, knownDigest}
 	if unchanged := m.grants.unchangedDigests.Load(); unchanged != nil && *unchanged == digests {
 		return false
 	}
