@@ -89,6 +89,7 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [cutover-collapse.md](cutover-collapse.md) | Why the cycle collapsed at 10,000 writes/s, its roofline, and the rollback under overload |
 | [bulk-bursts.md](bulk-bursts.md) | Why the application's p99 rose while a third of the cores were idle |
 | [postgresql-copy.md](postgresql-copy.md) | Where a copied row's time goes, and designs for a heap in random order |
+| [row-api-user-code.md](row-api-user-code.md) | A transaction of its own for a row API write that runs user code |
 | [partitions.md](partitions.md) | Partitioned tables and deferrable keys |
 | [held-rows.md](held-rows.md) | Rows that violate a sink's constraints |
 | [lost-commits.md](lost-commits.md) | PostgreSQL servers that come back without their last commits |
